@@ -11,12 +11,11 @@
 | Require the partition's `pg_class.xmin` to be the root's transaction | It misses the reported case: PostgreSQL truncates a file of the same subtransaction in place, without a change of the catalog. It also refuses a `TRUNCATE` after a savepoint. |
 | Fail a root that gets rows in the transaction of its `TRUNCATE` | Not built. That is the usual way to replace a table's rows. |
 | Statistics, or the partition's size | Not built. Statistics arrive late, and later inserts hide the size. |
-| The heartbeat counts the root's rows | Chosen. `TruncationLog` compares the count with the inserts and deletes since the `TRUNCATE` that the count's snapshot has. |
+| The heartbeat counts the root's rows | Chosen. `CountVerifier` compares the count with the inserts and deletes that the count's snapshot has. |
 
-**Cost.** One `count(*)` of the rows that were inserted since the `TRUNCATE`, which Debezium is about to send. It runs only with a report in which all partitions have new files.
-It waits at most 500 ms for a lock, which is below the default `deadlock_timeout`.
+**Cost.** One `count(*)` of the rows that were inserted since the `TRUNCATE`, which Debezium is about to send.
 
-**Left.** Without a count, the first option decides. That happens if the table stays locked, or if the source reconnects between the `TRUNCATE` and its report; saving the running count would need a checkpoint for each transaction of a backlog.
-A partition that is created, filled and truncated in one subtransaction, or created, filled and dropped between two reports, leaves nothing in the catalog, and only a count of the whole root could show it.
+**A fault of the first fix.** Without a count, the first option decided. That happened if the table stayed locked for 500 ms, or if the source reconnected between the `TRUNCATE` and its report.
+The heartbeat now keeps a locked table in its large object and tries again, while queries avoid that table. The [running count](kafka28-ddl-between-heartbeats.md) survives a reconnection.
 
 **Test.** `KafkaSourceTest.ddlWithoutRecordsFailsOnlyItsTables`, `kafka/partition_truncate_follows_root_truncate.py`.

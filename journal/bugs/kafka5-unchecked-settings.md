@@ -10,6 +10,6 @@
 
 **Cost.** The URL needs `connect.url`, and the source stops while Kafka Connect cannot be read.
 
-**Left.** Kafka Connect has no history, so a setting that was corrected before the source read it goes unnoticed, except that PostgreSQL's report shows a lost `TRUNCATE`.
+**Left.** Kafka Connect has no history, so [a setting that was corrected before the source read it](kafka33-corrected-setting.md) goes unnoticed, except that PostgreSQL's report shows a lost `TRUNCATE`.
 
 **Test.** `KafkaProofTest.postgresSnapshotsAndRunsNeedProofs`, `KafkaProofTest.mysqlStatementsAndRunsNeedProofs`, `DebeziumSettingsTest`, `kafka/unchecked_settings_alter_rows.py`.

@@ -43,8 +43,6 @@ class History:
             name, is_unrecorded = self.generator.choice(ROOT_NAMES), self.generator.random() < unrecorded_probability
             rows = f"SELECT id % 2, {self.number} * 100 + id, id FROM generate_series(1, {self.generator.randint(2, 99)}) id"
             sql = self.generator.choice(UNRECORDED_STATEMENTS if is_unrecorded else ONLINE_STATEMENTS).format(t=name, n=self.number, rows=rows)
-            if sql.startswith("VACUUM") and name in self.altered_names:
-                continue  # ddl_between_heartbeats_is_missed.py shows that open bug.
             print(sql, flush=True)
             self.case.execute_sql(sql)
             self.altered_names.update([name] * is_unrecorded)

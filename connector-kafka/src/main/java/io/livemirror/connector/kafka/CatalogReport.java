@@ -33,8 +33,13 @@ record CatalogReport(
     /**
      * @param fileNode changes with each rewrite or truncation; 0 for a partitioned table
      * @param looksTruncated whether TRUNCATE can have created that file. A rewrite counts its rows, and allocates two OIDs for types.
+     * @param wasEmpty whether a file that has replaced the first one was empty at some time, so that it has no rewritten row. A rewrite
+     *     counts the rows of each index.
      */
-    record Storage(long fileNode, boolean looksTruncated) {}
+    record Storage(long fileNode, boolean looksTruncated, boolean wasEmpty) {}
+
+    /** {@code typeXmin} is that of the table's row type, which only a change of its name, schema or owner updates. */
+    record NameVersion(long ownerOid, long typeXmin) {}
 
     /**
      * @param rootOid that of the partitioned table to which it belongs, or else its own
@@ -58,7 +63,13 @@ record CatalogReport(
             boolean hasIndexIdentity,
             boolean hasRowSecurity,
             int xmin,
-            Storage storage) {
+            Storage storage,
+            NameVersion nameVersion) {
+        /** Returns Debezium's name of the table. */
+        String formatId() {
+            return schemaName + "." + name;
+        }
+
         boolean isSilent() {
             return publication != null && publication.isSilent;
         }
@@ -81,7 +92,8 @@ record CatalogReport(
                     hasIndexIdentity,
                     hasRowSecurity,
                     xmin,
-                    storage);
+                    storage,
+                    nameVersion);
         }
     }
 
@@ -119,7 +131,12 @@ record CatalogReport(
                 fields.required(8).asText().equals("i"),
                 fields.required(9).asBoolean(),
                 (int) fields.required(10).asLong(),
-                new Storage(fields.required(11).asLong(), fields.required(12).asBoolean()));
+                new Storage(
+                        fields.required(11).asLong(),
+                        fields.required(12).asBoolean() || fields.required(13).asBoolean(),
+                        fields.required(13).asBoolean() || fields.required(14).asBoolean()),
+                new NameVersion(
+                        fields.required(15).asLong(), fields.required(16).asLong()));
     }
 
     private static <T> Map<String, T> parseObject(JsonNode object, Function<JsonNode, T> parser) {
@@ -146,6 +163,13 @@ record CatalogReport(
                 .filter(column -> column.getValue().xmin != 0)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+    }
+
+    /** An earlier problem of the table {@code name} takes precedence. */
+    CatalogReport withProblem(String name, String problem) {
+        Map<String, String> problems = new TreeMap<>(problemsByName);
+        problems.putIfAbsent(name, problem);
+        return new CatalogReport(labelsByOid, tablesByName, problems);
     }
 
     boolean hasRenamedLabel(CatalogReport previous) {

@@ -63,26 +63,41 @@ record ConnectClient(URI url, String prefix) {
             throw Remedies.createError("Kafka Connect at %s has %d connectors with topic.prefix=%s, and must have one"
                     .formatted(formatAddress(), connectors.size(), prefix));
         }
-        return new DebeziumSettings(candidates
-                .getFirst()
-                .at("/info/config")
-                .propertyStream()
-                .filter(setting -> setting.getValue().isTextual())
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey,
-                        setting -> setting.getValue().asText().strip())));
+        return parseSettings(candidates.getFirst().at("/info/config"));
+    }
+
+    /** Returns whether the connector has a task, with safe settings. A task gets them only when the previous one stops. */
+    boolean hasSafeTask(String connectorName) {
+        JsonNode tasks = fetchConnectorJson(connectorName, "tasks");
+        return !tasks.isEmpty()
+                && tasks.valueStream()
+                        .allMatch(task -> parseSettings(task.path("config"))
+                                .listProblems()
+                                .isEmpty());
     }
 
     /** Kafka Connect stores an offset only after the brokers have acknowledged all records up to it. */
     JsonNode fetchOffset(String connectorName) {
-        return fetchJson("/connectors/%s/offsets"
-                        .formatted(URLEncoder.encode(connectorName, UTF_8).replace("+", "%20")))
+        return fetchConnectorJson(connectorName, "offsets")
                 .path("offsets")
                 .valueStream()
                 .filter(entry -> entry.at("/partition/server").asText().equals(prefix))
                 .findFirst()
                 .orElseGet(MAPPER::missingNode)
                 .path("offset");
+    }
+
+    private static DebeziumSettings parseSettings(JsonNode config) {
+        return new DebeziumSettings(config.propertyStream()
+                .filter(setting -> setting.getValue().isTextual())
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        setting -> setting.getValue().asText().strip())));
+    }
+
+    private JsonNode fetchConnectorJson(String connectorName, String resourceName) {
+        return fetchJson("/connectors/%s/%s"
+                .formatted(URLEncoder.encode(connectorName, UTF_8).replace("+", "%20"), resourceName));
     }
 
     private JsonNode fetchJson(String path) {

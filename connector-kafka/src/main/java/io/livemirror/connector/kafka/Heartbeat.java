@@ -13,15 +13,18 @@ import org.jspecify.annotations.Nullable;
  * A message of PostgreSQL's heartbeat query in docs/kafka.md that has read the catalog. Each stores its token in the database, so the
  * messages form a chain, which a restore or a gap breaks.
  *
+ * @param partitionName that of its record, whose offset is {@code offset}
  * @param micros the time of its commit
  * @param previousTokens the last two tokens that the database had
  * @param snapshot the transactions whose DDL the latest report has
  * @param report null if it equals the previous one of the same connection
  * @param filledOids the partitions that were attached since the heartbeat before the previous one, and that have pages
- * @param rowCountsByOid the rows of the partitioned tables that {@code report} is the first to show as truncated, unless they are locked
+ * @param rowCountsByOid the tables whose rows DDL can have changed without a record, and those that were locked at the previous heartbeat
  * @param start null unless it is the first of its connection
  */
 record Heartbeat(
+        String partitionName,
+        long offset,
         long lsn,
         int xid,
         long micros,
@@ -43,17 +46,44 @@ record Heartbeat(
     record Start(
             boolean isStreaming, long slotLsn, @Nullable Integer oldestXid, Set<Integer> newSlotXids) {}
 
-    record RowCount(long count, XidSnapshot snapshot) {}
+    /**
+     * @param snapshot null without a count
+     * @param isDeferred whether the table was locked, so that the next heartbeat tries again
+     * @param isCopied whether a recent rewrite that altered no column has written a file's oldest row. SET LOGGED gives each row its
+     *     transaction's id, whereas VACUUM FULL and CLUSTER keep the old one.
+     */
+    record RowCount(
+            long count,
+            @Nullable XidSnapshot snapshot,
+            boolean isDeferred,
+            ColumnChecksums checksums,
+            boolean isCopied) {
+        static final RowCount FAILED = new RowCount(0, null, false, ColumnChecksums.NONE, false);
 
-    @Nullable
-    RowCount findRowCount(String name) {
-        CatalogReport.Table table =
-                report == null ? null : report.tablesByName().get(name);
-        return table == null ? null : rowCountsByOid.get(table.oid());
+        static RowCount parse(JsonNode fields) {
+            return new RowCount(
+                    fields.path(1).asLong(),
+                    fields.has(2) ? XidSnapshot.parse(fields.path(2).asText()) : null,
+                    !fields.has(1),
+                    ColumnChecksums.parse(fields.path(3), fields.path(4)),
+                    fields.path(5).asBoolean());
+        }
     }
 
     Heartbeat withFilledOids(Set<Long> oids) {
-        return new Heartbeat(lsn, xid, micros, token, previousTokens, snapshot, report, oids, rowCountsByOid, start);
+        return new Heartbeat(
+                partitionName,
+                offset,
+                lsn,
+                xid,
+                micros,
+                token,
+                previousTokens,
+                snapshot,
+                report,
+                oids,
+                rowCountsByOid,
+                start);
     }
 
     static boolean isHeartbeat(TopicRecord record) {
@@ -75,6 +105,8 @@ record Heartbeat(
             JsonNode source = message.payload().path("source");
             JsonNode start = root.required("start");
             return new Heartbeat(
+                    message.getPartition().toString(),
+                    message.raw().offset(),
                     source.path("lsn").asLong(),
                     (int) source.path("txId").asLong(),
                     message.getSourceMicros(),
@@ -89,10 +121,7 @@ record Heartbeat(
                     root.required("counts")
                             .valueStream()
                             .collect(Collectors.toMap(
-                                    count -> count.required(0).asLong(),
-                                    count -> new RowCount(
-                                            count.required(1).asLong(),
-                                            XidSnapshot.parse(count.required(2).asText())))),
+                                    count -> count.required(0).asLong(), RowCount::parse, (first, _) -> first)),
                     start.isNull()
                             ? null
                             : new Start(

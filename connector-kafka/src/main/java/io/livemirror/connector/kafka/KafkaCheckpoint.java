@@ -14,16 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param runStartMillis the worker's time after which a snapshot must have started to be loaded
  * @param offsets by partition, a record from which nothing unapplied is missed
  * @param history null unless the tables continue a proven snapshot
+ * @param hasUnsafeRuns whether the last reading of Debezium's settings was unsafe, so that later runs can have had them too
  */
 @JsonIgnoreProperties({"positions", "truncations", "report"})
 record KafkaCheckpoint(
         int generation,
         long runStartMillis,
         Map<String, Long> offsets,
-        @JsonInclude(JsonInclude.Include.NON_NULL) StreamTracker.@Nullable State history)
+        @JsonInclude(JsonInclude.Include.NON_NULL) StreamTracker.@Nullable State history,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasUnsafeRuns)
         implements SourceCheckpoint {
     static KafkaCheckpoint createUnloaded(int generation, long runStartMillis) {
-        return new KafkaCheckpoint(generation, runStartMillis, Map.of(), null);
+        return new KafkaCheckpoint(generation, runStartMillis, Map.of(), null, false);
+    }
+
+    KafkaCheckpoint withUnsafeRuns(boolean isUnsafe) {
+        return new KafkaCheckpoint(generation, runStartMillis, offsets, history, isUnsafe);
     }
 
     @Override

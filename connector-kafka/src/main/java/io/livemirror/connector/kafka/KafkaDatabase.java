@@ -100,7 +100,8 @@ final class KafkaDatabase implements SourceDatabase {
                 if (state != null
                         && state.identity() instanceof KafkaCheckpoint old
                         && old.offsets().isEmpty()) {
-                    checkpoint = KafkaCheckpoint.createUnloaded(context.generation(), old.runStartMillis());
+                    checkpoint = KafkaCheckpoint.createUnloaded(context.generation(), old.runStartMillis())
+                            .withUnsafeRuns(old.hasUnsafeRuns());
                 }
                 state = new MappingState(
                         checkpoint, new SourceReload(context, scope, log).discardTables(state, Session::getGeneration));
@@ -183,7 +184,7 @@ final class KafkaDatabase implements SourceDatabase {
             KafkaCheckpoint start = snapshot == null
                     ? checkpoint
                     : new KafkaCheckpoint(
-                            context.generation(), snapshot.scan().startMillis(), Map.of(), snapshot.history());
+                            context.generation(), snapshot.scan().startMillis(), Map.of(), snapshot.history(), false);
             try (KafkaConsumer<byte[], byte[]> consumer = cluster.openConsumer();
                     SnapshotFinder snapshots = new SnapshotFinder(cluster, scope, start.runStartMillis());
                     StreamTracker tracker = Objects.requireNonNull(start.history())
@@ -205,18 +206,51 @@ final class KafkaDatabase implements SourceDatabase {
         }
 
         /** The runs so far can have had an unsafe setting, so only a later snapshot ends the failure. */
-        private DebeziumSettings verifySettings(FollowedTables followed, SnapshotFinder snapshots) throws IOException {
+        private DebeziumSettings verifySettings(FollowedTables followed, SnapshotFinder snapshots)
+                throws IOException, InterruptedException {
             DebeziumSettings settings = cluster.fetchSettings();
             List<String> problems = settings.listProblems();
             if (problems.isEmpty()) {
+                if (checkpoint.hasUnsafeRuns()) {
+                    rejectEarlierRuns(followed, snapshots, settings);
+                    throw new TransactionMerger.RestartException();
+                }
                 return settings;
             }
             KafkaCheckpoint rejection = KafkaCheckpoint.createUnloaded(
-                    context.generation(), Math.max(checkpoint.runStartMillis(), snapshots.readLatestMillis()));
+                            context.generation(), Math.max(checkpoint.runStartMillis(), snapshots.readLatestMillis()))
+                    .withUnsafeRuns(true);
             if (!rejection.equals(checkpoint)) {
                 TransactionMerger.saveCheckpoint(followed, rejection);
             }
             throw Remedies.createError(String.join("; ", problems) + "; then " + Remedies.NEW_SNAPSHOT);
+        }
+
+        /** The correction can have come at any time since the last reading, so it holds only for a run that writes after this one. */
+        private void rejectEarlierRuns(FollowedTables followed, SnapshotFinder snapshots, DebeziumSettings settings)
+                throws IOException, InterruptedException {
+            ConnectClient connect = cluster.findConnectClient();
+            long endOffset = Long.MAX_VALUE;
+            for (long runningNanos = System.nanoTime(); connect != null; scope.sleepNanos(SNAPSHOT_POLL_NANOS)) {
+                snapshots.readLatestMillis();
+                if (endOffset == Long.MAX_VALUE && connect.hasSafeTask(settings.getValue("name"))) {
+                    endOffset = snapshots.fetchTransactionEndOffset();
+                }
+                if (snapshots.fetchTransactionEndOffset() > endOffset) {
+                    break;
+                }
+                if (snapshots.isSnapshotRunning()) {
+                    isAwaitingSnapshot = true;
+                    runningNanos = System.nanoTime();
+                } else if (System.nanoTime() - runningNanos > RECORD_TIMEOUT_NANOS) {
+                    throw Remedies.createError(TransactionMerger.IDLE_MESSAGE);
+                }
+            }
+            long rejectedMillis = connect == null ? 0 : snapshots.readEarlierRunMillis();
+            TransactionMerger.saveCheckpoint(
+                    followed,
+                    KafkaCheckpoint.createUnloaded(
+                            context.generation(), Math.max(checkpoint.runStartMillis(), rejectedMillis)));
         }
 
         private void waitForSnapshot(FollowedTables followed, SnapshotFinder snapshots) throws InterruptedException {

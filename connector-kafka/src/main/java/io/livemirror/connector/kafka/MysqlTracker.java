@@ -31,6 +31,7 @@ final class MysqlTracker implements StreamTracker {
      * @param statements the GTIDs of the applied DDL and truncations
      * @param lastStatements the GTID and the text of each applied record of the last statement, which can have several
      * @param timeZoneNames the server's zones since the snapshot, in any of which a session can still be
+     * @param acknowledgments null unless commits are semi-synchronous
      */
     record Position(
             String snapshotPosition,
@@ -40,12 +41,13 @@ final class MysqlTracker implements StreamTracker {
             Map<String, Map<Long, Long>> statements,
             Set<String> lastStatements,
             Set<String> timeZoneNames,
+            AcknowledgmentReader.@Nullable Start acknowledgments,
             Map<String, RowLinks.Link> links,
             List<MysqlTables.Table> tables)
             implements State {
         @Override
         public StreamTracker openTracker(KafkaCluster cluster, DebeziumSettings settings, TopicPosition position) {
-            return new MysqlTracker(settings, this);
+            return new MysqlTracker(cluster, settings, this);
         }
 
         @Override
@@ -59,6 +61,7 @@ final class MysqlTracker implements StreamTracker {
     private final GtidRanges statements;
     private final Set<String> lastStatements;
     private final Set<String> timeZoneNames;
+    private final AcknowledgmentReader acknowledgments;
     private final RowLinks links;
     private final MysqlTables tables;
 
@@ -72,7 +75,7 @@ final class MysqlTracker implements StreamTracker {
     private long latestMillis;
     private long revision;
 
-    private MysqlTracker(DebeziumSettings settings, Position position) {
+    private MysqlTracker(KafkaCluster cluster, DebeziumSettings settings, Position position) {
         snapshotPosition = position.snapshotPosition;
         firstMillis = position.firstMillis;
         latestMillis = position.latestMillis;
@@ -80,6 +83,7 @@ final class MysqlTracker implements StreamTracker {
         statements = new GtidRanges(position.statements);
         lastStatements = new HashSet<>(position.lastStatements);
         timeZoneNames = new HashSet<>(position.timeZoneNames);
+        acknowledgments = new AcknowledgmentReader(cluster, position.acknowledgments);
         links = new RowLinks(position.links);
         tables = new MysqlTables(position.tables, settings);
         problemsByName = tables.listProblemsByName();
@@ -98,6 +102,7 @@ final class MysqlTracker implements StreamTracker {
                         Map.of(),
                         Set.of(),
                         Set.of(),
+                        null,
                         Map.of(),
                         tables);
     }
@@ -112,6 +117,7 @@ final class MysqlTracker implements StreamTracker {
                 statements.copyRanges(),
                 Set.copyOf(lastStatements),
                 Set.copyOf(timeZoneNames),
+                acknowledgments.findStart(),
                 links.captureLinks(),
                 tables.listTables());
     }
@@ -146,6 +152,7 @@ final class MysqlTracker implements StreamTracker {
 
     @Override
     public void proveTransaction(TopicRecord end, CommitId commit, TransactionMerger merger) throws IOException {
+        acknowledgments.waitForAcknowledgment(commit, this::containsTransaction, merger);
         merger.readStatements(commit, () -> mayLackStatement(end, commit));
         currentCommit = commit;
         if (merger.isPlausible(end)) {
@@ -176,12 +183,20 @@ final class MysqlTracker implements StreamTracker {
                 && timeZoneNames.add(row.path(TIME_ZONE_COLUMN_NAME).asText())) {
             revision++;
         }
+        if (acknowledgments.addRow(change)) {
+            revision++;
+        }
         if (!row.path(BINLOG_COLUMN_NAME).asText("ROW").equals("ROW")) {
             return "Debezium drops changes unless MySQL has binlog_format = ROW and no binlog_row_value_options; correct them";
         }
         return isLinked
                 ? null
                 : "Debezium's new run does not continue from the rows in the topics, as after a restore of the database or the loss of its offset";
+    }
+
+    @Override
+    public void addSnapshotRow(TopicRecord row) {
+        acknowledgments.addRow(row);
     }
 
     @Override
@@ -256,6 +271,11 @@ final class MysqlTracker implements StreamTracker {
         }
         String problem = problemsByName.get(shape.formatName());
         return problem != null || tables.hasUniqueKey(shape) ? problem : shape.describeAmbiguousKey();
+    }
+
+    @Override
+    public void close() {
+        acknowledgments.close();
     }
 
     /** CREATE TABLE ... SELECT shares its GTID with its rows. */

@@ -26,6 +26,7 @@ final class NotificationLog {
 
     private long latestMillis;
     private long latestEndMillis;
+    private long skippedMillis;
 
     NotificationLog(String prefix) {
         this.prefix = prefix;
@@ -57,7 +58,8 @@ final class NotificationLog {
                 completionTimes.add(millis);
                 latestEndMillis = Math.max(latestEndMillis, millis);
             }
-            case "ABORTED", "SKIPPED" -> latestEndMillis = Math.max(latestEndMillis, millis);
+            case "ABORTED" -> latestEndMillis = Math.max(latestEndMillis, millis);
+            case "SKIPPED" -> skippedMillis = Math.max(skippedMillis, millis);
             default -> {}
         }
     }
@@ -67,8 +69,13 @@ final class NotificationLog {
         return latestMillis;
     }
 
+    /** Returns a time after which only the latest run has started a snapshot. Each run starts one or skips it. */
+    long getEarlierRunMillis() {
+        return Math.max(skippedMillis, startTimes.isEmpty() ? 0 : startTimes.last() - 1);
+    }
+
     boolean isSnapshotRunning() {
-        return !startTimes.isEmpty() && startTimes.last() > latestEndMillis;
+        return !startTimes.isEmpty() && startTimes.last() > Math.max(latestEndMillis, skippedMillis);
     }
 
     /** Returns the snapshots after {@code afterMillis} that have completed with a count for each of their tables, the latest first. */

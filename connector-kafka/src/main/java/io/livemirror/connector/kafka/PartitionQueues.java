@@ -110,6 +110,19 @@ final class PartitionQueues {
         return filledTableQueues;
     }
 
+    /** Removes and returns the first record of any of those queues, or returns null. */
+    @Nullable
+    TopicRecord pollRecord() {
+        for (PartitionQueue queue : filledTableQueues) {
+            TopicRecord head = queue.peekRecord();
+            if (head != null) {
+                queue.removeRecord();
+                return head;
+            }
+        }
+        return null;
+    }
+
     /** Returns the offset of each partition's first unconsumed record. */
     Map<String, Long> getOffsets() {
         return queues.entrySet().stream()

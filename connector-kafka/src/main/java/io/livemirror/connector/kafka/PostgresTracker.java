@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,20 +28,21 @@ final class PostgresTracker implements StreamTracker {
             "no heartbeat has read PostgreSQL's catalog after the next transaction; if Debezium runs and has no backlog, "
                     + Remedies.HEARTBEAT;
 
-    /** The last heartbeat that the applied transactions have passed. */
-    record Link(String token, long lsn, XidSnapshot snapshot) {}
+    /** The last heartbeat that the applied transactions have passed. The checkpoint's offsets can be past later ones that prove nothing. */
+    record Link(String partitionName, long offset, String token, long lsn, XidSnapshot snapshot) {}
 
     /**
      * @param link null before the snapshot's own heartbeat
      * @param commitLsn that of the last applied transaction, or the snapshot's position
      * @param recentXids the applied transactions that the snapshot of {@code link} lacks
-     * @param truncationXids by table, the last applied TRUNCATE, if the snapshot of {@code link} lacks it
+     * @param deferrals see {@link CountVerifier#captureDeferrals}
      */
     record Position(
             @Nullable Link link,
             long commitLsn,
             Set<Integer> recentXids,
-            Map<String, Integer> truncationXids,
+            RowCounter.State rows,
+            Map<Long, Set<String>> deferrals,
             CatalogReport report)
             implements State {
         @Override
@@ -63,7 +65,8 @@ final class PostgresTracker implements StreamTracker {
     private final Deque<Heartbeat> pendingHeartbeats = new ArrayDeque<>();
     private final Map<String, Long> pendingMicrosByName = new HashMap<>();
     private final Set<Integer> recentXids;
-    private final TruncationLog truncations;
+    private final RowCounter rows;
+    private final CountVerifier verifier;
     private @Nullable Link link;
     private CatalogReport report;
     private long commitLsn;
@@ -73,12 +76,13 @@ final class PostgresTracker implements StreamTracker {
     private PostgresTracker(KafkaCluster cluster, DebeziumSettings settings, TopicPosition start, Position position) {
         this.cluster = cluster;
         this.settings = settings;
-        this.start = start;
         link = position.link;
+        this.start = link == null ? start : start.withOffset(link.partitionName, link.offset + 1);
         commitLsn = position.commitLsn;
         recentXids = new HashSet<>(position.recentXids);
-        truncations = new TruncationLog(position.truncationXids);
-        report = new ReportComparison(position.report, position.report, Map.of(), Map.of(), Set.of())
+        rows = new RowCounter(position.rows);
+        verifier = new CountVerifier(rows, position.deferrals);
+        report = new ReportComparison(position.report, position.report, Map.of(), Set.of(), null, Set.of())
                 .mergeReports(settings);
         chain = link == null ? new HeartbeatChain(null, commitLsn) : new HeartbeatChain(link.token, link.lsn);
         consumer = cluster.openConsumer();
@@ -106,11 +110,14 @@ final class PostgresTracker implements StreamTracker {
                             : "Debezium took its last snapshot with an existing slot during other transactions, so it can lack a commit");
         }
         Map<String, String> problemsByName = new TreeMap<>();
+        Map<String, Long> countsByName = new TreeMap<>();
         report.tablesByName().forEach((name, table) -> {
             if (table.publication() == null || table.isSilent()) {
                 return;
             }
-            if (!scan.rowCountsById().containsKey(table.schemaName() + "." + table.name())) {
+            Long rowCount = scan.rowCountsById().get(table.formatId());
+            countsByName.put(name, Objects.requireNonNullElse(rowCount, 0L));
+            if (rowCount == null) {
                 problemsByName.put(name, ReportComparison.FILTERED);
             } else if (table.hasRowSecurity()) {
                 problemsByName.put(
@@ -137,13 +144,15 @@ final class PostgresTracker implements StreamTracker {
                 null,
                 lsn,
                 Set.of(),
+                new RowCounter.State(countsByName, Map.of(), Map.of()),
                 Map.of(),
                 new CatalogReport(report.labelsByOid(), report.tablesByName(), problemsByName));
     }
 
     @Override
     public State captureState() {
-        return new Position(link, commitLsn, Set.copyOf(recentXids), truncations.captureXids(), report);
+        return new Position(
+                link, commitLsn, Set.copyOf(recentXids), rows.captureState(), verifier.captureDeferrals(), report);
     }
 
     @Override
@@ -196,22 +205,26 @@ final class PostgresTracker implements StreamTracker {
         while (pendingHeartbeats.getFirst().lsn() < commit.position()) {
             applyHeartbeat(pendingHeartbeats.removeFirst(), merger.getTables());
         }
+        verifier.prepareTransaction(end, xid, merger.getTables());
     }
 
     @Override
     public @Nullable String addChange(TopicRecord change, boolean isRepeat) {
-        String operation = change.getOperation();
-        if (!isRepeat && operation.equals("t")) {
-            truncations.addTruncation(change.getShape().formatName(), parseXid(change));
-            revision++;
-        } else if (!isRepeat && !truncations.isEmpty() && (operation.equals("c") || operation.equals("d"))) {
-            truncations.addRows(
-                    change.getShape().formatName(),
-                    parseXid(change),
-                    operation.equals("c") ? 1 : -1,
-                    pendingHeartbeats.getFirst().snapshot());
+        if (!isRepeat) {
+            countChange(change, pendingHeartbeats.getFirst().snapshot());
+            revision += change.getOperation().equals("t") ? 1 : 0;
         }
         return null;
+    }
+
+    @Override
+    public boolean needsReplay() {
+        return true;
+    }
+
+    @Override
+    public void replayChange(TopicRecord change) {
+        countChange(change, null);
     }
 
     @Override
@@ -226,13 +239,11 @@ final class PostgresTracker implements StreamTracker {
 
     @Override
     public void addProblem(String id, String problem) {
-        Map<String, String> problemsByName = new TreeMap<>(report.problemsByName());
         report.tablesByName().forEach((name, table) -> {
-            if (id.equals(table.schemaName() + "." + table.name())) {
-                problemsByName.putIfAbsent(name, problem);
+            if (id.equals(table.formatId())) {
+                report = report.withProblem(name, problem);
             }
         });
-        report = new CatalogReport(report.labelsByOid(), report.tablesByName(), problemsByName);
         revision++;
     }
 
@@ -266,11 +277,7 @@ final class PostgresTracker implements StreamTracker {
 
     @Override
     public Set<String> listColumnNames(RecordShape shape) {
-        CatalogReport latest = report;
-        for (Heartbeat pending : pendingHeartbeats) {
-            latest = Objects.requireNonNullElse(pending.report(), latest);
-        }
-        return latest.listColumnNames(shape.formatName());
+        return findLatestReport().listColumnNames(shape.formatName());
     }
 
     @Override
@@ -298,8 +305,15 @@ final class PostgresTracker implements StreamTracker {
         consumer.close();
     }
 
-    private static int parseXid(TopicRecord change) {
-        return XidSnapshot.parseXid(change.parseCommitId().id());
+    private void countChange(TopicRecord change, @Nullable XidSnapshot nextSnapshot) {
+        String operation = change.getOperation();
+        if (operation.equals("c") || operation.equals("d") || operation.equals("t")) {
+            rows.addChange(
+                    change.getShape().formatName(),
+                    operation,
+                    XidSnapshot.parseXid(change.parseCommitId().id()),
+                    nextSnapshot);
+        }
     }
 
     /** The table {@code name} has lost its name before any report had it, so each new table can have its rows. */
@@ -334,16 +348,12 @@ final class PostgresTracker implements StreamTracker {
             if (queues.isUnassigned()) {
                 start.seekQueues(queues);
             }
-            PartitionQueues.PartitionQueue queue = queues.getTableQueues().stream()
-                    .filter(candidate -> candidate.peekRecord() != null)
-                    .findFirst()
-                    .orElse(null);
-            if (queue == null) {
+            TopicRecord message = queues.pollRecord();
+            if (message == null) {
                 merger.fetchRecords(queues, () -> STALL_MESSAGE);
                 continue;
             }
-            Heartbeat parsed = Heartbeat.parseMessage(Objects.requireNonNull(queue.peekRecord()), cluster.getPrefix());
-            queue.removeRecord();
+            Heartbeat parsed = Heartbeat.parseMessage(message, cluster.getPrefix());
             Heartbeat heartbeat = parsed == null ? null : chain.addHeartbeat(parsed);
             if (heartbeat != null) {
                 if (heartbeat.start() != null) {
@@ -355,40 +365,81 @@ final class PostgresTracker implements StreamTracker {
         }
     }
 
-    /** The records up to {@code heartbeat} are not known yet, so this counts no TRUNCATE of them. */
+    /** The records up to {@code heartbeat} are not known yet, so they explain no new file. */
     private void guardTables(Heartbeat heartbeat, TopicTables tables) {
-        ReportComparison comparison = compareReport(heartbeat, tables, Map.of());
-        if (comparison != null) {
-            for (String name : comparison.listSuspectNames(settings)) {
-                if (!report.problemsByName().containsKey(name)) {
-                    pendingMicrosByName.put(name, heartbeat.micros());
-                    tables.refuseEarlierSnapshots(name, heartbeat.micros());
-                }
+        Set<String> suspectNames = new TreeSet<>();
+        if (heartbeat.report() != null) {
+            suspectNames.addAll(new ReportComparison(
+                            report, heartbeat.report(), tables.getDefinitions(), Set.of(), null, heartbeat.filledOids())
+                    .listSuspectNames(settings));
+        }
+        suspectNames.addAll(verifier.addPendingHeartbeat(heartbeat, findLatestReport()));
+        for (String name : suspectNames) {
+            if (!report.problemsByName().containsKey(name)) {
+                pendingMicrosByName.put(name, heartbeat.micros());
+                tables.refuseEarlierSnapshots(name, heartbeat.micros());
             }
         }
     }
 
     private void applyHeartbeat(Heartbeat heartbeat, TopicTables tables) {
-        ReportComparison comparison = compareReport(heartbeat, tables, truncations.compareRows(heartbeat));
-        CatalogReport merged = comparison == null ? null : comparison.mergeReports(settings);
-        link = new Link(heartbeat.token(), heartbeat.lsn(), heartbeat.snapshot());
-        recentXids.removeIf(heartbeat.snapshot()::containsXid);
-        pendingMicrosByName.values().removeIf(micros -> micros <= heartbeat.micros());
-        if (truncations.removeTruncations(heartbeat.snapshot())) {
+        Map<String, Heartbeat.RowCount> countsByName =
+                verifier.listCounts(heartbeat, Objects.requireNonNullElse(heartbeat.report(), report));
+        if (link == null) {
+            // The snapshot's own heartbeat can report the DDL for which that snapshot was taken.
+            countsByName.values().removeIf(count -> count.snapshot() == null && !count.isDeferred());
+        }
+        // A later session must not compare a count again, after it has replayed later transactions.
+        if (!countsByName.isEmpty() || heartbeat.report() != null) {
+            followReport(heartbeat, countsByName, tables);
             revision++;
         }
-        if (merged != null && !merged.equals(report)) {
+        link = new Link(
+                heartbeat.partitionName(),
+                heartbeat.offset(),
+                heartbeat.token(),
+                heartbeat.lsn(),
+                heartbeat.snapshot());
+        recentXids.removeIf(heartbeat.snapshot()::containsXid);
+        rows.removeTransactions(heartbeat.snapshot());
+        pendingMicrosByName.entrySet().removeIf(pending -> {
+            Heartbeat.RowCount count = countsByName.get(pending.getKey());
+            boolean isResolved = pending.getValue() <= heartbeat.micros() && (count == null || !count.isDeferred());
+            if (isResolved) {
+                tables.resolveRefusal(
+                        pending.getKey(),
+                        count != null && !report.problemsByName().containsKey(pending.getKey()));
+            }
+            return isResolved;
+        });
+    }
+
+    private void followReport(Heartbeat heartbeat, Map<String, Heartbeat.RowCount> countsByName, TopicTables tables) {
+        CatalogReport merged = report;
+        Map<String, Set<String>> rewrittenColumnNames = Map.of();
+        if (heartbeat.report() != null) {
+            ReportComparison comparison = new ReportComparison(
+                    report,
+                    heartbeat.report(),
+                    tables.getDefinitions(),
+                    countsByName.keySet(),
+                    rows,
+                    heartbeat.filledOids());
+            merged = comparison.mergeReports(settings);
+            rewrittenColumnNames = comparison.getRewrittenColumnNames();
+        }
+        merged = verifier.verifyCounts(merged, countsByName, rewrittenColumnNames, tables);
+        if (!merged.equals(report)) {
             report = merged;
-            revision++;
             tables.followProblems();
         }
     }
 
-    private @Nullable ReportComparison compareReport(
-            Heartbeat heartbeat, TopicTables tables, Map<String, TruncationLog.Truncation> truncationsByName) {
-        return heartbeat.report() == null
-                ? null
-                : new ReportComparison(
-                        report, heartbeat.report(), tables.getDefinitions(), truncationsByName, heartbeat.filledOids());
+    private CatalogReport findLatestReport() {
+        CatalogReport latest = report;
+        for (Heartbeat pending : pendingHeartbeats) {
+            latest = Objects.requireNonNullElse(pending.report(), latest);
+        }
+        return latest;
     }
 }

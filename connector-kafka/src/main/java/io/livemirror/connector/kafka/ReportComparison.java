@@ -3,8 +3,6 @@ package io.livemirror.connector.kafka;
 import io.livemirror.connector.kafka.CatalogReport.Column;
 import io.livemirror.connector.kafka.CatalogReport.Publication;
 import io.livemirror.connector.kafka.CatalogReport.Table;
-import io.livemirror.connector.kafka.TruncationLog.Comparison;
-import io.livemirror.connector.kafka.TruncationLog.Truncation;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import java.util.HashMap;
@@ -13,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the tables whose rows DDL has changed without a record, between two consecutive {@link CatalogReport}s. */
@@ -25,6 +22,10 @@ final class ReportComparison {
     static final String UNPUBLISHED =
             "is or was outside the publication that heartbeat.action.query names; let that publish all its rows and operations, and "
                     + Remedies.NEW_SNAPSHOT;
+
+    /** Among the rewritten columns, it stands for a rewrite of rows that records had put there before. */
+    static final String EARLIER_ROWS = "";
+
     private static final String REPARTITIONED =
             "had a partition attached, detached or dropped; " + Remedies.NEW_SNAPSHOT;
     private static final String TRUNCATED =
@@ -33,30 +34,37 @@ final class ReportComparison {
     private final CatalogReport previous;
     private final CatalogReport next;
     private final Map<String, PublishedTable> definitions;
-    private final Map<String, Truncation> truncationsByName;
+    private final Set<String> countedNames;
+    private final @Nullable RowCounter rows;
     private final Set<Long> filledOids;
     private final Map<Long, String> previousNamesByOid;
     private final Map<Long, String> nextNamesByOid;
     private final Map<String, String> problemsByName;
+
+    /** By counted table, the columns that a rewrite has altered. Their checksums decide. */
+    private final Map<String, Set<String>> rewrittenColumnNames = new TreeMap<>();
 
     /** The tables that fail if they have had a record. */
     private final Set<String> suspectNames = new TreeSet<>();
 
     /**
      * @param definitions the tables that have had a record, by name
-     * @param truncationsByName the records of a TRUNCATE that {@code previous} lacks
+     * @param countedNames the tables that a row count will judge
+     * @param rows null before the records up to {@code next} are applied
      * @param filledOids see {@link Heartbeat#filledOids}
      */
     ReportComparison(
             CatalogReport previous,
             CatalogReport next,
             Map<String, PublishedTable> definitions,
-            Map<String, Truncation> truncationsByName,
+            Set<String> countedNames,
+            @Nullable RowCounter rows,
             Set<Long> filledOids) {
         this.previous = previous;
         this.next = next;
         this.definitions = definitions;
-        this.truncationsByName = truncationsByName;
+        this.countedNames = countedNames;
+        this.rows = rows;
         this.filledOids = filledOids;
         previousNamesByOid = mapNamesByOid(previous);
         nextNamesByOid = mapNamesByOid(next);
@@ -70,6 +78,16 @@ final class ReportComparison {
         return suspectNames;
     }
 
+    static String describeRewrite(String columnName) {
+        return "was rewritten with a change of column \"%s\", which USING can have given any values; %s"
+                .formatted(columnName, Remedies.NEW_SNAPSHOT);
+    }
+
+    /** It is complete after {@link #mergeReports}. */
+    Map<String, Set<String>> getRewrittenColumnNames() {
+        return rewrittenColumnNames;
+    }
+
     /** Returns the later report with all problems so far. */
     CatalogReport mergeReports(DebeziumSettings settings) {
         previous.tablesByName().forEach(this::checkPreviousTable);
@@ -78,11 +96,6 @@ final class ReportComparison {
             checkNextTable(name, table);
             tablesByName.put(
                     name, table.withEarlierColumns(previous.tablesByName().get(name)));
-        });
-        truncationsByName.forEach((name, truncation) -> {
-            if (truncation.comparison() == Comparison.DIFFERENT) {
-                failTablesWithRows(List.of(name), TRUNCATED);
-            }
         });
         // These come last, because a problem of a newly attached partition is one of its root too.
         next.tablesByName().forEach((name, table) -> {
@@ -116,6 +129,15 @@ final class ReportComparison {
             problemsByName.putIfAbsent(nextName, REPLACED);
         }
         Table table = nextName == null ? null : next.tablesByName().get(nextName);
+        // Under another name or schema, its changes can have had another table's topic, or none.
+        if (name.equals(nextName)
+                && table != null
+                && table.publication() != null
+                && !table.isSilent()
+                && table.nameVersion().ownerOid() == old.nameVersion().ownerOid()
+                && table.nameVersion().typeXmin() != old.nameVersion().typeXmin()) {
+            problemsByName.putIfAbsent(name, REPLACED);
+        }
         if (old.rootOid() != old.oid() && old.isSilent() && (table == null || table.rootOid() != old.rootOid())) {
             failTablesWithRows(listReceiverNames(previous, name, old), REPARTITIONED);
         }
@@ -130,34 +152,42 @@ final class ReportComparison {
     private void checkNewFile(String name, Table old, Table table) {
         List<String> receiverNames = listReceiverNames(next, name, table);
         checkTruncation(receiverNames, table);
+        if (table.storage().wasEmpty() && (table.isSilent() || (rows != null && rows.wasEmpty(name)))) {
+            return;
+        }
         Map<String, Column> oldColumns =
                 getRoot(previous, previousNamesByOid, old).columns();
         Map<String, Column> columns = getRoot(next, nextNamesByOid, table).columns();
         for (String receiverName : receiverNames) {
+            if (countedNames.contains(receiverName) && rows != null && !rows.wasEmpty(receiverName)) {
+                rewrittenColumnNames
+                        .computeIfAbsent(receiverName, _ -> new TreeSet<>())
+                        .add(EARLIER_ROWS);
+            }
             for (String columnName : listColumnNames(receiverName)) {
                 Column oldColumn = oldColumns.get(columnName);
                 if (oldColumn != null && !oldColumn.equals(columns.getOrDefault(columnName, oldColumn))) {
-                    problemsByName.putIfAbsent(
-                            receiverName,
-                            "was rewritten with a change of column \"%s\", which USING can have given any values; %s"
-                                    .formatted(columnName, Remedies.NEW_SNAPSHOT));
+                    if (countedNames.contains(receiverName)) {
+                        rewrittenColumnNames
+                                .computeIfAbsent(receiverName, _ -> new TreeSet<>())
+                                .add(columnName);
+                    } else {
+                        problemsByName.putIfAbsent(receiverName, describeRewrite(columnName));
+                    }
                 }
             }
         }
     }
 
-    /** {@code table} has a new file. Its root's TRUNCATE explains that if the row count is right, or else if it has created the file. */
+    /** {@code table} has a new file. A record of TRUNCATE, or a rewrite without rows, explains that unless it is a silent partition. */
     private void checkTruncation(List<String> receiverNames, Table table) {
-        List<Truncation> truncations = receiverNames.stream()
-                .flatMap(name -> Stream.ofNullable(truncationsByName.get(name)))
-                .toList();
-        boolean hasEqualRows = truncations.size() == receiverNames.size()
-                && truncations.stream().allMatch(truncation -> truncation.comparison() == Comparison.EQUAL);
-        if (table.storage().looksTruncated()
-                && !hasEqualRows
-                && truncations.stream()
-                        .noneMatch(truncation -> !table.isSilent() || truncation.xid() == table.xmin())) {
-            failTablesWithRows(receiverNames, TRUNCATED);
+        if (table.storage().looksTruncated()) {
+            failTablesWithRows(
+                    receiverNames.stream()
+                            .filter(name -> !countedNames.contains(name)
+                                    && (rows == null || !(table.isSilent() ? rows.isEmpty(name) : rows.wasEmpty(name))))
+                            .toList(),
+                    TRUNCATED);
         }
     }
 
@@ -197,7 +227,7 @@ final class ReportComparison {
     private void checkFirstFile(String name, Table table) {
         if (table.isSilent()) {
             checkTruncation(listReceiverNames(next, name, table), table);
-        } else if (!table.storage().looksTruncated()) {
+        } else if (!table.storage().wasEmpty()) {
             problemsByName.putIfAbsent(
                     name,
                     "was created and rewritten between two heartbeats, as by SET LOGGED or USING; "

@@ -41,8 +41,7 @@ final class RowLinks {
 
     /** Returns false if {@code change} starts a run in its partition, and contradicts the previous change there. */
     boolean addChange(TopicRecord change) {
-        TopicPartition partition =
-                new TopicPartition(change.raw().topic(), change.raw().partition());
+        TopicPartition partition = change.getPartition();
         TopicRecord previous = lastChanges.put(partition, change);
         if (!isUpdate(change) || (previous != null && (!isUpdate(previous) || previous.hasSameRun(change)))) {
             return true;

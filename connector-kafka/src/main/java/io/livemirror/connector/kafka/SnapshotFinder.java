@@ -70,6 +70,16 @@ final class SnapshotFinder implements AutoCloseable {
         return notifications.getLatestMillis();
     }
 
+    /** See {@link NotificationLog#getEarlierRunMillis}. */
+    long readEarlierRunMillis() {
+        readNotifications(true);
+        return notifications.getEarlierRunMillis();
+    }
+
+    long fetchTransactionEndOffset() {
+        return queues.fetchTransactionEndOffset();
+    }
+
     boolean isSnapshotRunning() {
         return notifications.isSnapshotRunning();
     }

@@ -60,6 +60,15 @@ interface StreamTracker extends AutoCloseable {
     @Nullable
     String addChange(TopicRecord change, boolean isRepeat);
 
+    default void addSnapshotRow(TopicRecord row) {}
+
+    /** Returns whether {@link #replayChange} needs the changes that an earlier session has applied after its last checkpoint. */
+    default boolean needsReplay() {
+        return false;
+    }
+
+    default void replayChange(TopicRecord change) {}
+
     /** Returns the characters that Debezium can have altered in a change of {@code column}, or null. */
     default @Nullable Pattern findAlteredText(RecordShape shape, DebeziumColumn column) {
         return null;

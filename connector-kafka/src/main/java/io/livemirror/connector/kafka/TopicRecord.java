@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,10 @@ record TopicRecord(
 
     RecordShape getShape() {
         return Objects.requireNonNull(shape);
+    }
+
+    TopicPartition getPartition() {
+        return new TopicPartition(raw.topic(), raw.partition());
     }
 
     String getOperation() {

@@ -43,6 +43,7 @@ final class TopicTables {
     private final ConnectorContext context;
     private final FollowedTables tables;
     private final StreamTracker tracker;
+    private final SnapshotRefusals refusals;
     private final boolean hasOwnPlaceholder;
     private final Map<String, PublishedTable> definitions = new TreeMap<>();
     private final IdentityHashMap<RecordShape, Target> targets = new IdentityHashMap<>();
@@ -76,6 +77,7 @@ final class TopicTables {
         failedNames = tracker.getProblemsByName().keySet();
         this.context = context;
         this.tables = tables;
+        refusals = new SnapshotRefusals(context, tables);
         tables.getSourceTablesByOid()
                 .values()
                 .forEach(table -> definitions.put(table.formatName(), applyBinding(table)));
@@ -130,17 +132,28 @@ final class TopicTables {
 
     /** Keeps queries on the table {@code name} off the snapshots up to {@code micros}. */
     void refuseEarlierSnapshots(String name, long micros) {
+        findTables(name).forEach(table -> refusals.refuseEarlierSnapshots(table, micros));
+    }
+
+    /** Ends the doubt about the table {@code name}. It answers at its earlier snapshots again if they {@code wereRight}. */
+    void resolveRefusal(String name, boolean wereRight) {
+        findTables(name).forEach(wereRight ? refusals::undoRefusal : refusals::keepRefusal);
+    }
+
+    /** Returns the columns of the table {@code name} that have {@code checksums} after the applied transactions. */
+    Set<String> listEqualColumnNames(String name, ColumnChecksums checksums) {
+        List<FollowedTable> found = findTables(name);
+        return found.isEmpty() ? Set.of() : checksums.listEqualNames(context, tables, found.getFirst());
+    }
+
+    private List<FollowedTable> findTables(String name) {
         PublishedTable definition = definitions.get(name);
-        if (definition != null) {
-            tables.findTables(definition.oid()).forEach(table -> tables.refuseEarlierSnapshots(table, micros));
-        }
+        return definition == null ? List.of() : tables.findTables(definition.oid());
     }
 
     /** Applies MySQL's TRUNCATE of the table {@code name}, which has committed before {@code micros}. */
     void truncateTable(String name, long micros) {
-        PublishedTable definition = definitions.get(name);
-        for (FollowedTable table :
-                definition == null ? List.<FollowedTable>of() : tables.findTables(definition.oid())) {
+        for (FollowedTable table : findTables(name)) {
             if (isLoading || table.getMapping().isLoaded()) {
                 tables.refuseEarlierSnapshots(table, micros);
                 tables.log.getTransaction().truncate(table.getSchema());
@@ -210,6 +223,8 @@ final class TopicTables {
             tables.recordChange(table);
             ChangeBatchBuilder batch = tables.log.getTransaction();
             if (change.getOperation().equals("t")) {
+                // It can hide an earlier loss of rows from a count.
+                refusals.keepRefusal(table);
                 batch.truncate(table.getSchema());
             } else if (change.startsKeyUpdate()) {
                 requireSentKey(change);

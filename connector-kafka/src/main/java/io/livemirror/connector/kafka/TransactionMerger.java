@@ -167,6 +167,9 @@ final class TransactionMerger {
             CommitId commit = end.parseCommitId();
             List<TopicRecord> begins = Objects.requireNonNullElse(openBegins.remove(commit.id()), List.of());
             if (end.raw().offset() < savedOffset) {
+                if (tracker.needsReplay() && !tracker.containsTransaction(commit)) {
+                    replayTransaction(begins, end, commit);
+                }
                 tracker.addTransaction(commit);
                 lastEndOffset = end.raw().offset();
                 isHistoryProven = end.raw().offset() == savedOffset - 1 && commit.getFingerprint() == savedFingerprint;
@@ -261,14 +264,26 @@ final class TransactionMerger {
         }
     }
 
+    private RestartAuditor.Numbering readNumbering(List<TopicRecord> begins, TopicRecord end) throws IOException {
+        return begins.size() > 1
+                ? auditTransaction(begins, end, end.raw().timestamp(), null)
+                : RestartAuditor.Numbering.readFromEnd(end);
+    }
+
+    /** Gives the tracker each change of a transaction that the log has and the checkpoint lacks, once. */
+    private void replayTransaction(List<TopicRecord> begins, TopicRecord end, CommitId commit) throws IOException {
+        numbering = readNumbering(begins, end);
+        for (long order = 1; order <= numbering.changeCount(); order++) {
+            tracker.replayChange(readChange(commit, order));
+        }
+    }
+
     private void applyTransaction(List<TopicRecord> begins, TopicRecord end, CommitId commit) throws IOException {
         checkUnendedTransactions(end, commit);
         tracker.proveTransaction(end, commit, this);
         long micros = commit.millis() * 1000;
         boolean hasValidTime = clock.addCommit(end);
-        numbering = begins.size() > 1
-                ? auditTransaction(begins, end, end.raw().timestamp(), null)
-                : RestartAuditor.Numbering.readFromEnd(end);
+        numbering = readNumbering(begins, end);
         RunTracker runs = new RunTracker(begins.isEmpty() ? end : begins.getLast());
         boolean isOnlyHeartbeat = false;
         for (long order = 1; order <= numbering.changeCount(); order++) {
@@ -512,6 +527,7 @@ final class TransactionMerger {
             }
         } else if (isReadingSnapshot) {
             missingRowCounts.computeIfPresent(row.getShape().formatId(), (_, count) -> count == 1 ? null : count - 1);
+            tracker.addSnapshotRow(row);
             topicTables.applyChange(row);
         } else if (!tracker.getProblemsByName().containsKey(row.getShape().formatName())) {
             tracker.addProblem(
@@ -528,8 +544,8 @@ final class TransactionMerger {
                         || (isCheckpointStale && System.nanoTime() - checkpointNanos > CHECKPOINT_NANOS))) {
             Map<String, Long> offsets = new TreeMap<>(queues.getOffsets());
             offsets.put(cluster.getTransactionPartition().toString(), lastEndOffset);
-            tables.setCheckpoint(
-                    new KafkaCheckpoint(start.generation(), start.runStartMillis(), offsets, tracker.captureState()));
+            tables.setCheckpoint(new KafkaCheckpoint(
+                    start.generation(), start.runStartMillis(), offsets, tracker.captureState(), false));
             checkpointNanos = System.nanoTime();
             savedRevision = tracker.getRevision();
             isCheckpointDue = false;

@@ -23,12 +23,12 @@ class HeartbeatChainTest {
     void missingHeartbeatDefersProofToTheNextReport() {
         XidSnapshot snapshot = XidSnapshot.parse("1:1:");
         CatalogReport report = new CatalogReport(Map.of(), Map.of(), Map.of());
-        assertThat(chain.addHeartbeat(
-                        new Heartbeat(200, 0, 0, "d", List.of("c", "b"), snapshot, null, Set.of(7L), Map.of(), null)))
+        assertThat(chain.addHeartbeat(new Heartbeat(
+                        "", 0, 200, 0, 0, "d", List.of("c", "b"), snapshot, null, Set.of(7L), Map.of(), null)))
                 .isNull();
         assertThat(chain.addHeartbeat(createHeartbeat(300, "e", "d", null))).isNull();
         assertThat(chain.addHeartbeat(new Heartbeat(
-                                400, 0, 0, "f", List.of("e", "d"), snapshot, report, Set.of(8L), Map.of(), null))
+                                "", 0, 400, 0, 0, "f", List.of("e", "d"), snapshot, report, Set.of(8L), Map.of(), null))
                         .filledOids())
                 .containsExactlyInAnyOrder(7L, 8L);
         assertThat(chain.addHeartbeat(createHeartbeat(500, "g", "f", null)).filledOids())
@@ -60,6 +60,17 @@ class HeartbeatChainTest {
 
     private static Heartbeat createHeartbeat(long lsn, String token, String previousToken, Heartbeat.Start start) {
         return new Heartbeat(
-                lsn, 0, 0, token, List.of(previousToken), XidSnapshot.parse("1:1:"), null, Set.of(), Map.of(), start);
+                "",
+                0,
+                lsn,
+                0,
+                0,
+                token,
+                List.of(previousToken),
+                XidSnapshot.parse("1:1:"),
+                null,
+                Set.of(),
+                Map.of(),
+                start);
     }
 }

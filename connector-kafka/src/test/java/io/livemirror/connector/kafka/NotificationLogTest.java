@@ -48,6 +48,15 @@ class NotificationLogTest {
         assertThat(log.listScans(0)).extracting(SnapshotScan::startMillis).containsExactly(10L);
     }
 
+    @Test
+    void onlyTheLatestRunsSnapshotFollowsTheEarlierRuns() {
+        NotificationLog log = new NotificationLog("shop");
+        WHOLE_SNAPSHOT.forEach(log::addNotification);
+        assertThat(log.listScans(log.getEarlierRunMillis())).hasSize(1);
+        log.addNotification(createNotification("SKIPPED", 20, Map.of()));
+        assertThat(log.listScans(log.getEarlierRunMillis())).isEmpty();
+    }
+
     private static JsonNode createCount(long millis, String id, int rowCount) {
         return createNotification(
                 "TABLE_SCAN_COMPLETED", millis, Map.of("scanned_collection", id, "total_rows_scanned", "" + rowCount));

@@ -217,6 +217,13 @@ class KafkaSourceTest extends KafkaTestBase {
                 BEGIN; TRUNCATE @; INSERT INTO @ VALUES (1, 1); SAVEPOINT s; TRUNCATE @_low; COMMIT | @
                 BEGIN; CREATE TABLE @_new PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (6, 6); SAVEPOINT s; TRUNCATE @_new; COMMIT | @
                 CREATE TABLE @_new (LIKE @); INSERT INTO @_new VALUES (6, 6); ALTER TABLE @ ATTACH PARTITION @_new FOR VALUES IN (6) | @
+                TRUNCATE @_low; CLUSTER @_low USING @_low_pkey | @
+                CREATE TABLE @_new PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (6, 6); TRUNCATE @_new | @
+                CREATE TABLE @_new PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (6, 6); DROP TABLE @_new | @
+                ALTER TABLE @_low SET UNLOGGED; DELETE FROM @; ALTER TABLE @_low SET LOGGED | @
+                ALTER TABLE @_low SET UNLOGGED; UPDATE @ SET a = 2; ALTER TABLE @_low SET LOGGED | @
+                ALTER TABLE @_other RENAME TO @_x; UPDATE @_x SET a = 2; ALTER TABLE @_x RENAME TO @_other | @_other
+                TRUNCATE @_other; INSERT INTO @_other VALUES (1, 1); ALTER TABLE @_other SET (autovacuum_enabled = off), ALTER a TYPE int USING 2 | @_other
                 ALTER PUBLICATION mirror DROP TABLE @ | @
                 ALTER PUBLICATION mirror DROP TABLE @; UPDATE @ SET a = 2; ALTER PUBLICATION mirror ADD TABLE @ | @
                 ALTER PUBLICATION mirror DROP TABLE @; ALTER PUBLICATION mirror ADD TABLE @ WHERE (id = 1) | @
@@ -243,6 +250,19 @@ class KafkaSourceTest extends KafkaTestBase {
                             .replace("@", unaffected),
                     "VACUUM FULL " + unaffected);
             assertEqualAfterLoad(shard, "TABLE " + unaffected);
+            // The counts include the rows between the last checkpoint and a reconnection.
+            shard.execute("INSERT INTO " + unaffected + " VALUES (2, 2)");
+            assertEqualAfterLoad(shard, "TABLE " + unaffected);
+            cluster.execute("ALTER SOURCE %s CONNECTION '%s/'".formatted(shard.name(), kafka.formatUrl(shard.name())));
+            shard.execute("CREATE TABLE @_ten PARTITION OF @ FOR VALUES IN (10)".replace("@", unaffected));
+            assertEqualAfterLoad(shard, "TABLE " + unaffected);
+            for (String sql : List.of(
+                    "ALTER TABLE @ ALTER a TYPE bigint; INSERT INTO @ VALUES (6, 1e12)",
+                    "DELETE FROM @; ALTER TABLE @ ALTER a TYPE bigint USING a + 1; INSERT INTO @ VALUES (1, 1); CREATE INDEX ON @ (a)",
+                    "TRUNCATE @; ALTER TABLE @ ALTER a SET DEFAULT 5; INSERT INTO @ VALUES (2); ANALYZE @")) {
+                shard.execute(sql.replace("@", unaffected + "_other"));
+                assertEqualAfterLoad(shard, "TABLE " + unaffected + "_other");
+            }
             // The first query makes a report show the table as unpublished, and the second one as an empty partition.
             for (String sql : List.of(
                     "CREATE TABLE @_last (LIKE @)",

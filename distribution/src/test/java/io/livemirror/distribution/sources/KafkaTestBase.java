@@ -23,11 +23,12 @@ import org.junit.jupiter.api.BeforeEach;
 /** Gives each test a broker, and databases whose changes Debezium sends to it. */
 abstract class KafkaTestBase extends SourceTestBase {
     private static final String HEARTBEAT_TABLE =
-            "CREATE TABLE heartbeat (id int PRIMARY KEY, beat_count bigint, livemirror_binlog varchar(30), livemirror_time_zone varchar(64)); INSERT INTO heartbeat (id, beat_count) VALUES (1, 0)";
+            "CREATE TABLE heartbeat (id int PRIMARY KEY, beat_count bigint, livemirror_binlog varchar(30), livemirror_time_zone varchar(64), livemirror_gtids varchar(8000)); INSERT INTO heartbeat (id, beat_count) VALUES (1, 0)";
 
     private static final String HEARTBEAT_SQL = """
-            INSERT INTO heartbeat VALUES (if(@@global.binlog_row_value_options = '', 1, unix_timestamp()), 0, concat(@@global.binlog_format, @@global.binlog_row_value_options), @@global.time_zone)
-            AS next ON DUPLICATE KEY UPDATE beat_count = heartbeat.beat_count + 1, livemirror_binlog = next.livemirror_binlog, livemirror_time_zone = next.livemirror_time_zone""";
+            INSERT INTO heartbeat VALUES (if(@@global.binlog_row_value_options = '', 1, unix_timestamp()), 0, concat(@@global.binlog_format, @@global.binlog_row_value_options), @@global.time_zone,
+            if(EXISTS (SELECT * FROM performance_schema.global_variables WHERE variable_name = 'rpl_semi_sync_source_enabled' AND variable_value = 'ON'), @@global.gtid_executed, ''))
+            AS next ON DUPLICATE KEY UPDATE beat_count = heartbeat.beat_count + 1, livemirror_binlog = next.livemirror_binlog, livemirror_time_zone = next.livemirror_time_zone, livemirror_gtids = next.livemirror_gtids""";
 
     TestKafka kafka;
     private final ScheduledExecutorService heartbeats = Executors.newSingleThreadScheduledExecutor();
@@ -118,11 +119,13 @@ abstract class KafkaTestBase extends SourceTestBase {
                 .replace("'debezium'", "'" + shard.name() + "'");
     }
 
-    /** Follows the manual's remedy. Without offsets, Debezium takes a snapshot in its default mode. */
+    /** Follows the manual's remedy. The worker's next start reads MySQL's former snapshot.mode from the connector's file. */
     void takeNewSnapshot(SourceShard shard) throws Exception {
         kafka.stopConnector(shard.name());
-        waitUntil(() -> kafka.sendRequest("DELETE", shard.name() + "/offsets"));
-        if (shard instanceof PostgresShard) {
+        if (shard instanceof MysqlShard) {
+            kafka.sendRequest("PATCH", shard.name() + "/config", "{\"snapshot.mode\": \"always\"}");
+        } else {
+            waitUntil(() -> kafka.sendRequest("DELETE", shard.name() + "/offsets"));
             dropSlot(shard);
         }
         kafka.sendRequest("PUT", shard.name() + "/resume");
