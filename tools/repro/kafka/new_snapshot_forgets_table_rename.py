@@ -17,8 +17,11 @@ from postgres_source import Database
 
 def rename_and_take_snapshot(case: Case, old_name: str, new_name: str) -> None:
     if case.has_trigger:
-        case.execute_sql(f"ALTER TABLE {old_name} RENAME TO {new_name}")
-        case.wait_for_watermark(get_micros() + 1_000_000)
+        if case.name.startswith("stopped"):
+            case.stop_connector()
+        case.execute_sql(f"ALTER TABLE {old_name} RENAME TO {new_name}", f"UPDATE {new_name} SET {case.name}_id = {case.name}_id + 10" if "written" in case.name else "SELECT 1")
+        if not case.name.startswith("stopped"):
+            case.wait_for_watermark(get_micros() + 1_000_000)
     case.take_new_snapshot()
     case.wait_for_stream()
     require(not (error := case.wait_for_watermark(get_micros() + 6_000_000)), f"the source has stopped: {error}")
@@ -61,16 +64,29 @@ def find_leak(case: Case, *statements: str) -> Outcome:
     rename_and_take_snapshot(case, f"{name}_payment", f"{name}_settlement")
     rows = [row for suffix in ("payment", "settlement")
             for row in query_unless_refused(case, f"SET snapshot_sources = '{name}'", f"SET ROLE {name}_reader", f"TABLE {name}_{suffix}") or ()]
+    if name == "policy":
+        require(rows == [("1", "policy_reader")], f"the role must keep its own row: {rows=}")
     return Outcome(WRONG if any({"other", "4111"} & set(row) for row in rows) else EQUAL, f"the role reads {rows=}")
 
 
 def check_policy(case: Case) -> Outcome:
-    return find_leak(case, "ALTER TABLE policy_payment DROP COLUMN card_number", "ALTER TABLE policy_payment ENABLE ROW LEVEL SECURITY",
-                     "CREATE POLICY own_rows ON policy_payment USING (policy_owner = current_user)")
+    table = f"{case.name}_payment"
+    return find_leak(case, f"ALTER TABLE {table} DROP COLUMN card_number", f"ALTER TABLE {table} ENABLE ROW LEVEL SECURITY",
+                     f"CREATE POLICY own_rows ON {table} USING ({case.name}_owner = current_user)")
+
+
+def check_written(case: Case) -> Outcome:
+    """The table has a change under its new name before the snapshot."""
+    return check_policy(case)
+
+
+def check_stopped(case: Case) -> Outcome:
+    """The topics lack the rename."""
+    return check_policy(case)
 
 
 def check_exclusion(case: Case) -> Outcome:
     return find_leak(case, "ALTER SOURCE exclusion SET (excluded_tables = 'heartbeat, exclusion_payment')")
 
 
-run_cases("new_snapshot_forgets_table_rename", [check_unmigrated_shard, check_policy, check_exclusion])
+run_cases("new_snapshot_forgets_table_rename", [check_unmigrated_shard, check_policy, check_exclusion, check_written, check_stopped])

@@ -45,4 +45,16 @@ def check_table_name(case: Case) -> Outcome:
                      "SELECT terms FROM price")
 
 
-run_cases("new_snapshot_keeps_grants_of_reused_names", [check_column_name, check_table_name])
+def check_swapped_tables(case: Case) -> Outcome:
+    case.create_postgres(*(f"CREATE TABLE {name} (offer_id int PRIMARY KEY, details text); INSERT INTO {name} VALUES (1, '{value}')"
+                           for name, value in (("offer", "public"), ("draft", "confidential"))))
+    return find_leak(case, "SELECT ON offer", "ALTER TABLE offer RENAME TO x; ALTER TABLE draft RENAME TO offer; ALTER TABLE x RENAME TO draft", "SELECT details FROM offer")
+
+
+def check_mysql_column_name(case: Case) -> Outcome:
+    case.create_mysql("CREATE TABLE member (member_id int PRIMARY KEY, address text, private_address text)", "INSERT INTO member VALUES (1, 'public', 'confidential')")
+    return find_leak(case, "SELECT (member_id, address) ON member",
+                     "ALTER TABLE member RENAME COLUMN address TO public_address, RENAME COLUMN private_address TO address", "SELECT address FROM member")
+
+
+run_cases("new_snapshot_keeps_grants_of_reused_names", [check_column_name, check_table_name, check_swapped_tables, check_mysql_column_name])

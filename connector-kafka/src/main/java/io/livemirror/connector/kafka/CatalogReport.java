@@ -154,15 +154,14 @@ record CatalogReport(
                 .anyMatch(other -> other.rootOid == table.rootOid && other.hasIndexIdentity);
     }
 
-    /** Returns the present columns of the table {@code name}. A partition has those of its root. */
-    Set<String> listColumnNames(String name) {
+    /** Returns the numbers of the present columns of the table {@code name}. A partition has those of its root. */
+    Map<String, Integer> mapColumnNumbers(String name) {
         Table table = tablesByName.get(name);
         return tablesByName.values().stream()
                 .filter(root -> table != null && root.oid == table.rootOid)
                 .flatMap(root -> root.columns.entrySet().stream())
                 .filter(column -> column.getValue().xmin != 0)
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(Map.Entry::getKey, column -> column.getValue().number));
     }
 
     /** An earlier problem of the table {@code name} takes precedence. */

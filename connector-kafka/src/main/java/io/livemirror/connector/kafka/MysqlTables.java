@@ -178,9 +178,11 @@ final class MysqlTables {
 
     /**
      * {@code payload} is that of a schema change record. {@code mirroredTables} has the tables that have had a record, by name.
-     * {@code hasFixedTimeZone} tells whether the server's time zone is known to have no repeated hours.
+     * {@code hasFixedTimeZone} tells whether the server's time zone is known to have no repeated hours. Returns the new {@link Table#formatId}
+     * of each renamed table, by its former one.
      */
-    void applyStatement(JsonNode payload, boolean hasFixedTimeZone, Map<String, PublishedTable> mirroredTables) {
+    Map<String, String> applyStatement(
+            JsonNode payload, boolean hasFixedTimeZone, Map<String, PublishedTable> mirroredTables) {
         String sql = payload.path("ddl").asText();
         String recordDatabaseName = payload.path("databaseName").asText();
         List<Table> reportedTables = listReportedTables(payload);
@@ -198,6 +200,7 @@ final class MysqlTables {
         // The record has the database of the statement's target, which need not be its session's default database.
         boolean hasUnknownDefault = StatementEffect.mayMoveRowsTo(sql, recordDatabaseName);
         Map<String, TableTraits> traitsById = new HashMap<>();
+        Map<String, String> newIds = new HashMap<>();
         tablesByDatabase.forEach((databaseName, tablesByName) -> {
             Map<String, DeclaredTable> definitions = new HashMap<>();
             tablesByName.forEach((name, table) -> definitions.put(name, Objects.requireNonNull(table.definition)));
@@ -228,9 +231,14 @@ final class MysqlTables {
                     }
                 }
             });
+            effect.newNames()
+                    .forEach((oldName, name) -> newIds.put(
+                            resolver.apply(oldName).formatId(),
+                            resolver.apply(name).formatId()));
             applyEffect(effect, resolver, mirroredTables);
         });
         adoptDefinitions(payload, nameFolding, traitsById, mirroredTables);
+        return newIds;
     }
 
     /** Returns the folding that keeps the existing tables and {@code newTables} apart. */

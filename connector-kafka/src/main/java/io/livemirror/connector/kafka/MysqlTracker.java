@@ -1,6 +1,7 @@
 package io.livemirror.connector.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.connector.mysql.schema.MysqlTable;
 import io.livemirror.connector.mysql.schema.SessionSettings;
 import java.io.IOException;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -224,12 +226,13 @@ final class MysqlTracker implements StreamTracker {
             return true;
         }
         if (statement.isSchemaChange()) {
-            tables.applyStatement(
+            Map<String, String> newIds = tables.applyStatement(
                     statement.payload(),
                     !timeZoneNames.isEmpty() && timeZoneNames.stream().allMatch(SessionSettings::isFixedTimeZone),
                     mirror.getDefinitions());
             problemsByName = tables.listProblemsByName();
             mirror.followProblems();
+            mirror.followRenames(newIds);
             return true;
         }
         String name = tables.findFilledName(statement.getShape());
@@ -271,6 +274,21 @@ final class MysqlTracker implements StreamTracker {
         }
         String problem = problemsByName.get(shape.formatName());
         return problem != null || tables.hasUniqueKey(shape) ? problem : shape.describeAmbiguousKey();
+    }
+
+    @Override
+    public Map<String, TableSuccession.TableName> mapNamesByIdentity() {
+        return tables.listTables().stream()
+                .filter(table -> table.definition() != null)
+                .collect(Collectors.toMap(
+                        MysqlTables.Table::formatId,
+                        table -> new TableSuccession.TableName(
+                                MysqlTable.MIRRORED_SCHEMA_NAME, MysqlTable.truncateName(table.name()))));
+    }
+
+    @Override
+    public String findIdentity(RecordShape shape) {
+        return tables.containsTable(shape.formatId()) ? shape.formatId() : "";
     }
 
     @Override

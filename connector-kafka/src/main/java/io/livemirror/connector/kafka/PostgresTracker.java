@@ -262,6 +262,20 @@ final class PostgresTracker implements StreamTracker {
     }
 
     @Override
+    public Map<String, TableSuccession.TableName> mapNamesByIdentity() {
+        return report.tablesByName().values().stream()
+                .collect(Collectors.toMap(
+                        table -> Long.toString(table.oid()),
+                        table -> new TableSuccession.TableName(table.schemaName(), table.name())));
+    }
+
+    @Override
+    public String findIdentity(RecordShape shape) {
+        CatalogReport.Table table = findTable(shape.formatName());
+        return table == null ? "" : Long.toString(table.oid());
+    }
+
+    @Override
     public boolean isSilent(RecordShape shape) {
         CatalogReport.Table table = report.tablesByName().get(shape.formatName());
         return table != null && table.isSilent();
@@ -277,7 +291,12 @@ final class PostgresTracker implements StreamTracker {
 
     @Override
     public Set<String> listColumnNames(RecordShape shape) {
-        return findLatestReport().listColumnNames(shape.formatName());
+        return mapColumnNumbers(shape.formatName()).keySet();
+    }
+
+    @Override
+    public Map<String, Integer> mapColumnNumbers(String name) {
+        return findLatestReport().mapColumnNumbers(name);
     }
 
     @Override

@@ -92,6 +92,17 @@ interface StreamTracker extends AutoCloseable {
     @Nullable
     String addShape(RecordShape shape);
 
+    /** Returns the database's present tables by {@link TableSuccession}'s identity. */
+    Map<String, TableSuccession.TableName> mapNamesByIdentity();
+
+    /** Returns that identity of the table of {@code shape}, or an empty text. */
+    String findIdentity(RecordShape shape);
+
+    /** Returns the database's own numbers of the present columns of the table {@code name}, if it has any. */
+    default Map<String, Integer> mapColumnNumbers(String name) {
+        return Map.of();
+    }
+
     /** Returns whether the snapshot's rows of {@code shape} belong to a table whose changes have another table's name. */
     default boolean isSilent(RecordShape shape) {
         return false;

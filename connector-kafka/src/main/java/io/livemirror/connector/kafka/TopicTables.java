@@ -65,13 +65,13 @@ final class TopicTables {
     /** The old key of an update whose new row follows. */
     private @Nullable ChangeRow pendingKey;
 
-    /** {@code snapshotShapes} are reconciled together, because a table that a source seems to lack can look renamed to another. */
+    /** The tables of {@code snapshot} are reconciled together, because a table that a source seems to lack can look renamed to another. */
     TopicTables(
             ConnectorContext context,
             FollowedTables tables,
             StreamTracker tracker,
             DebeziumSettings settings,
-            List<RecordShape> snapshotShapes) {
+            @Nullable Snapshot snapshot) {
         hasOwnPlaceholder = settings.hasOwnPlaceholder();
         this.tracker = tracker;
         failedNames = tracker.getProblemsByName().keySet();
@@ -81,7 +81,14 @@ final class TopicTables {
         tables.getSourceTablesByOid()
                 .values()
                 .forEach(table -> definitions.put(table.formatName(), applyBinding(table)));
-        for (RecordShape shape : snapshotShapes) {
+        if (snapshot == null) {
+            return;
+        }
+        // A table without rows has no record in the snapshot that would end its failure.
+        Map<String, PublishedTable> matched = TableSuccession.matchTables(definitions, snapshot, tracker);
+        definitions.clear();
+        definitions.putAll(matched);
+        for (RecordShape shape : snapshot.shapes()) {
             if (!definitions.containsKey(shape.formatName()) && !tracker.isSilent(shape)) {
                 definitions.put(shape.formatName(), deriveDefinition(null, shape, true));
             }
@@ -151,6 +158,15 @@ final class TopicTables {
         return definition == null ? List.of() : tables.findTables(definition.oid());
     }
 
+    /** Records MySQL's renames, which have failed their tables. The next snapshot follows them. */
+    void followRenames(Map<String, String> newIds) {
+        if (definitions.values().stream().anyMatch(old -> newIds.containsKey(old.membership()))) {
+            definitions.replaceAll(
+                    (_, old) -> withMembership(old, newIds.getOrDefault(old.membership(), old.membership())));
+            reconcileTables();
+        }
+    }
+
     /** Applies MySQL's TRUNCATE of the table {@code name}, which has committed before {@code micros}. */
     void truncateTable(String name, long micros) {
         for (FollowedTable table : findTables(name)) {
@@ -167,10 +183,6 @@ final class TopicTables {
         snapshotNames.clear();
         droppedNames.clear();
         problemsByName.clear();
-        // A table without rows has no record in the snapshot that would end its failure.
-        definitions.replaceAll((_, old) -> old.hasPublishedKey()
-                ? createTable(old, old.columns(), old.keyNames(), null, old.unpublishedNames(), old.versions())
-                : old);
         reconcileTables();
         listTables().forEach(table -> tables.invalidateTable(table, "Debezium has taken a snapshot"));
     }
@@ -197,9 +209,17 @@ final class TopicTables {
         }
     }
 
-    /** A snapshot of single tables has no position among the transactions. It adds nothing to a table that is followed already. */
+    /**
+     * A snapshot of single tables has no position among the transactions. It adds nothing to a table that is followed already. The row
+     * can also be one of the next session's snapshot, so it must not create a table under the new name of a renamed one.
+     */
     void skipUnorderedRow(TopicRecord row) {
-        if (!definitions.containsKey(row.getShape().formatName()) && !tracker.isSilent(row.getShape())) {
+        RecordShape shape = row.getShape();
+        if (!definitions.containsKey(shape.formatName())
+                && !tracker.isSilent(shape)
+                && !tracker.findIdentity(shape).isEmpty()
+                && definitions.values().stream()
+                        .noneMatch(old -> TableSuccession.getIdentity(old).equals(tracker.findIdentity(shape)))) {
             getTarget(row);
         }
     }
@@ -448,7 +468,15 @@ final class TopicTables {
             problem = "had a migration that can have given the name of column \"%s\" to another column; %s"
                     .formatted(reusedName, Remedies.NEW_SNAPSHOT);
         }
-        return createTable(old, columns, shape.keyNames(), problem, omittedNames, shape.listVersions());
+        PublishedTable table = createTable(old, columns, shape.keyNames(), problem, omittedNames, shape.listVersions());
+        return isFirst
+                ? withMembership(table, TableSuccession.formatMembership(table, tracker.findIdentity(shape), tracker))
+                : table;
+    }
+
+    private static PublishedTable withMembership(PublishedTable table, String membership) {
+        return TableSuccession.copyTable(
+                table, new TableSuccession.TableName(table.schemaName(), table.name()), membership, table.keyProblem());
     }
 
     /** The catalog can have followed a dropped or widened column whose transaction was not saved. Reverting that would discard rows. */
@@ -478,7 +506,7 @@ final class TopicTables {
                 saved, columns, saved.keyNames(), saved.keyProblem(), saved.unpublishedNames(), saved.versions());
     }
 
-    private static PublishedTable createTable(
+    static PublishedTable createTable(
             PublishedTable old,
             List<PublishedColumn> columns,
             List<String> keyNames,
@@ -495,7 +523,7 @@ final class TopicTables {
                 keyNames,
                 problem,
                 0,
-                "",
+                old.membership(),
                 Map.of(),
                 versions,
                 false,

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
  * @param filledNames those of {@code changedNames} that can have rows even if all of {@code affectedNames} were empty
  * @param newColumnNames by table, the names that now denote another column than before
  * @param traitsByName those of the altered and the renamed tables, by new name
+ * @param newNames those of the renamed tables, by former name
  */
 public record StatementEffect(
         Set<String> affectedNames,
@@ -28,7 +29,8 @@ public record StatementEffect(
         Set<String> changedNames,
         Set<String> filledNames,
         Map<String, Set<String>> newColumnNames,
-        Map<String, TableTraits> traitsByName) {
+        Map<String, TableTraits> traitsByName,
+        Map<String, String> newNames) {
     /** MySQL's default, STRICT_TRANS_TABLES. The text of a statement lacks its session's mode. */
     private static final SqlMode DEFAULT_MODE = new SqlMode(1 << 21);
 
@@ -69,8 +71,12 @@ public record StatementEffect(
                 before.values().stream().collect(Collectors.toMap(MysqlTable::id, table -> table));
         Map<String, Set<String>> newColumnNames = new HashMap<>();
         Map<String, TableTraits> traitsByName = new HashMap<>();
+        Map<String, String> newNames = new HashMap<>();
         after.forEach((name, table) -> {
             MysqlTable old = Objects.requireNonNull(beforeById.get(table.id()));
+            if (!old.name().equals(name)) {
+                newNames.put(old.name(), name);
+            }
             boolean isReloaded = old.reloadCount() != table.reloadCount();
             if (isReloaded || !old.name().equals(name)) {
                 changedNames.add(name);
@@ -92,7 +98,7 @@ public record StatementEffect(
                 .filter(name -> !after.containsKey(name) && (affectedNames.isEmpty() || affectedNames.contains(name)))
                 .collect(Collectors.toSet());
         return new StatementEffect(
-                affectedNames, removedNames, changedNames, filledNames, newColumnNames, traitsByName);
+                affectedNames, removedNames, changedNames, filledNames, newColumnNames, traitsByName, newNames);
     }
 
     /** Returns whether {@code sql} declares a foreign key with CASCADE or SET NULL, whose changes the binary log omits. */
