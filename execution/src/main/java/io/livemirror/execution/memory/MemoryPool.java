@@ -241,11 +241,30 @@ public final class MemoryPool {
         return (long) (fraction * limitBytes);
     }
 
-    /** Returns whether this is a role's pool, and would accept {@code request} if no other role held or claimed memory. */
+    /**
+     * Returns whether this is a role's pool, and would accept {@code request} if no other role held or claimed memory. The role's cancelled
+     * queries do not count either: one that has started again can still be blocked in a download.
+     */
     boolean fitsWithoutOtherRoles(Request request) {
+        return fitsWithoutOtherRoles(request, getOwnRoleBytes())
+                || fitsWithoutOtherRoles(request, sumUncancelledRoleBytes());
+    }
+
+    private long sumUncancelledRoleBytes() {
+        // A release between the two readings must not count as uncancelled.
+        long cancelledBytes = listHolders().stream()
+                .filter(MemoryHolder::isCancelled)
+                .map(this::selectPool)
+                .filter(pool -> pool.rolePool == rolePool)
+                .mapToLong(MemoryPool::getReservedBytes)
+                .sum();
+        return Math.max(0, getOwnRoleBytes() - cancelledBytes);
+    }
+
+    private boolean fitsWithoutOtherRoles(Request request, long roleBytes) {
         for (MemoryPool pool = this; pool != null; pool = pool.parent) {
             long retainedBytes =
-                    pool.isAboveRoleOf(this) ? pool.unownedBytes.get() + getOwnRoleBytes() : pool.getReservedBytes();
+                    pool.isAboveRoleOf(this) ? pool.unownedBytes.get() + roleBytes : pool.getReservedBytes();
             if (retainedBytes + request.byteCount > pool.computeMaxBytes(request, 0)) {
                 return false;
             }

@@ -250,6 +250,18 @@ final class RoleSharingTest {
         }
     }
 
+    @Test
+    void queryWaitsForACancelledOneOfItsOwnRole() {
+        QueryTask blocked = createTask(1);
+        CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+        var _ = startHolding(blocked, 60, _ -> blocked.callBlocking(mayEnd::join));
+        blocked.cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "the query has started again"));
+        CompletableFuture<Void> result = startHolding(createTask(1), 0, held -> held.resize(60 << 20, "a test"));
+        waitUntil(() -> scheduler.memoryWaiterCount.get() > 0 || result.isDone());
+        mayEnd.complete(null);
+        assertThat(result).succeedsWithin(TIMEOUT);
+    }
+
     /** All roles are in one group, whose pool is below the node's. */
     @Test
     void refusedRequestsDoNotMakeOthersSpill() {
