@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * found while a reader has it. Thread-safe.
  */
 public final class CachedValue<T> implements FooterBudget.Entry {
-    private static final FooterBudget BUDGET = new FooterBudget(FooterBudget.SYSTEM.getLimitBytes());
+    static final FooterBudget BUDGET = new FooterBudget(FooterBudget.SYSTEM.getLimitBytes());
     /** The objects of the value, of this and of its entry in the budget. */
     private static final int FIXED_BYTES = 400;
 

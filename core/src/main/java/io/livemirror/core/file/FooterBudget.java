@@ -5,10 +5,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 
 /** Bounds the heap of the footers that open data files keep. It evicts those that have not been used lately, which their files then read again. Thread-safe. */
 public final class FooterBudget {
     private static final int HEAP_DIVISOR = 10;
+    private static final int SHORTAGE_DIVISOR = 4;
+    private static final long SHORTAGE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /** The budget of this JVM's heap. */
     public static final FooterBudget SYSTEM =
@@ -19,6 +22,7 @@ public final class FooterBudget {
     private final SequencedMap<WeakReference<Entry>, Long> bytesByEntry = new LinkedHashMap<>();
 
     private volatile long usedBytes;
+    private volatile long shortageEndNanos = System.nanoTime();
 
     /** A loaded footer. The budget calls these methods under its lock. */
     interface Entry {
@@ -45,7 +49,7 @@ public final class FooterBudget {
     }
 
     boolean isMostlyUsed() {
-        return usedBytes > limitBytes / 2;
+        return usedBytes > getCurrentLimitBytes() / 2;
     }
 
     public long getUsedBytes() {
@@ -59,8 +63,32 @@ public final class FooterBudget {
         }
         removeEntry(entry);
         long byteCount = entry.estimateHeapBytes();
+        evictEntries(getCurrentLimitBytes() - byteCount);
+        bytesByEntry.put(entry.getReference(), byteCount);
+        usedBytes += byteCount;
+    }
+
+    /** Calls {@link #shrinkLimit} on this JVM's budgets of footers and of {@link CachedValue}s. Returns whether that has evicted any. */
+    public static boolean shrinkSystemLimits() {
+        boolean hasEvictedFooters = SYSTEM.shrinkLimit();
+        return CachedValue.BUDGET.shrinkLimit() || hasEvictedFooters;
+    }
+
+    /** Lowers the limit for a while, because users that cannot evict need the heap. Returns whether that has evicted an entry. */
+    synchronized boolean shrinkLimit() {
+        long previousBytes = usedBytes;
+        shortageEndNanos = System.nanoTime() + SHORTAGE_NANOS;
+        evictEntries(getCurrentLimitBytes());
+        return usedBytes < previousBytes;
+    }
+
+    private long getCurrentLimitBytes() {
+        return shortageEndNanos - System.nanoTime() > 0 ? limitBytes / SHORTAGE_DIVISOR : limitBytes;
+    }
+
+    private synchronized void evictEntries(long maxUsedBytes) {
         int skippableCount = bytesByEntry.size();
-        while (usedBytes + byteCount > limitBytes && !bytesByEntry.isEmpty()) {
+        while (usedBytes > maxUsedBytes && !bytesByEntry.isEmpty()) {
             Map.Entry<WeakReference<Entry>, Long> oldest = bytesByEntry.pollFirstEntry();
             Entry victim = oldest.getKey().get();
             if (victim != null && victim.clearReferenced() && skippableCount-- > 0) {
@@ -72,8 +100,6 @@ public final class FooterBudget {
                 victim.evictFooter();
             }
         }
-        bytesByEntry.put(entry.getReference(), byteCount);
-        usedBytes += byteCount;
     }
 
     synchronized void removeEntry(Entry entry) {

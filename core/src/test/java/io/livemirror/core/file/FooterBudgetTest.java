@@ -50,6 +50,8 @@ class FooterBudgetTest {
         assertThat(files.getLast().peekColumn(1, pool)).isNotNull();
         System.gc();
         assertThat(column.refersTo(null)).isTrue();
+        assertThat(budget.shrinkLimit()).isTrue();
+        assertThat(budget.getUsedBytes()).isLessThan(LIMIT_BYTES / 2);
         files.forEach(DataFile::releaseBuffers);
         assertThat(budget.getUsedBytes()).isZero();
     }

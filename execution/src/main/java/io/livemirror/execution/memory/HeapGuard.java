@@ -2,18 +2,24 @@ package io.livemirror.execution.memory;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.file.FooterBudget;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the last part of the heap for replay. If the heap fills before the concurrent collector has finished, every thread
- * that allocates stalls, so long statements stop allocating earlier. If a full collection then frees too little, something
- * holds more than it has reserved, and they fail.
+ * that allocates stalls, so long statements stop allocating earlier. If a full collection then frees too little, the caches
+ * of files shrink. If that is not enough, the statements fail.
  */
 public final class HeapGuard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HeapGuard.class);
+
     /** A node's collector is told to stay below this share of the heap. */
     public static final double MAX_USED_FRACTION = 0.85;
 
@@ -30,7 +36,8 @@ public final class HeapGuard {
             Runtime.getRuntime().maxMemory(),
             () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory(),
             HeapGuard::readSurvivorBytes,
-            System::gc);
+            System::gc,
+            FooterBudget::shrinkSystemLimits);
 
     private final long heapBytes;
     private final LongSupplier usedBytesReader;
@@ -38,6 +45,9 @@ public final class HeapGuard {
     private final LongSupplier survivorBytesReader;
 
     private final Runnable fullCollection;
+    /** Returns whether it has evicted anything. */
+    private final BooleanSupplier cacheShrinker;
+
     private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
     private final AtomicLong lowestUsedBytes = new AtomicLong();
     private volatile long usedBytes;
@@ -46,10 +56,16 @@ public final class HeapGuard {
     private long liveBytes;
 
     HeapGuard(long heapBytes, LongSupplier usedBytesReader, Runnable fullCollection) {
-        this(heapBytes, usedBytesReader, usedBytesReader, fullCollection);
+        this(heapBytes, usedBytesReader, usedBytesReader, fullCollection, () -> false);
     }
 
-    HeapGuard(long heapBytes, LongSupplier usedBytesReader, LongSupplier survivorBytesReader, Runnable fullCollection) {
+    HeapGuard(
+            long heapBytes,
+            LongSupplier usedBytesReader,
+            LongSupplier survivorBytesReader,
+            Runnable fullCollection,
+            BooleanSupplier cacheShrinker) {
+        this.cacheShrinker = cacheShrinker;
         this.survivorBytesReader = survivorBytesReader;
         this.heapBytes = heapBytes;
         this.usedBytesReader = usedBytesReader;
@@ -100,19 +116,35 @@ public final class HeapGuard {
         return usedBytes;
     }
 
+    private void collectGarbage() {
+        // Other threads resume as soon as there is room, and can fill it with garbage before this one runs again.
+        lowestUsedBytes.set(Long.MAX_VALUE);
+        pressureEndNanos = System.nanoTime() + PRESSURE_NANOS;
+        fullCollection.run();
+        liveBytes =
+                Math.min(lowestUsedBytes.get(), Math.min(usedBytesReader.getAsLong(), survivorBytesReader.getAsLong()));
+        collectionEndNanos = System.nanoTime();
+        pressureEndNanos = collectionEndNanos + PRESSURE_NANOS;
+    }
+
+    private boolean exceedsLiveLimit(long byteCount) {
+        return liveBytes + byteCount > MAX_LIVE_FRACTION * heapBytes;
+    }
+
     /** The threads that wait together share one collection. */
     private synchronized void checkLiveBytes(long waitStartNanos, long byteCount) {
         if (collectionEndNanos - waitStartNanos <= 0) {
-            // Other threads resume as soon as there is room, and can fill it with garbage before this one runs again.
-            lowestUsedBytes.set(Long.MAX_VALUE);
-            pressureEndNanos = System.nanoTime() + PRESSURE_NANOS;
-            fullCollection.run();
-            pressureEndNanos = System.nanoTime() + PRESSURE_NANOS;
-            liveBytes = Math.min(
-                    lowestUsedBytes.get(), Math.min(usedBytesReader.getAsLong(), survivorBytesReader.getAsLong()));
-            collectionEndNanos = System.nanoTime();
+            collectGarbage();
         }
-        if (liveBytes + byteCount > MAX_LIVE_FRACTION * heapBytes) {
+        if (exceedsLiveLimit(byteCount) && cacheShrinker.getAsBoolean()) {
+            long previousBytes = liveBytes;
+            collectGarbage();
+            LOGGER.info(
+                    "Shrinking the caches of files has lowered the live heap from {} to {} MiB",
+                    previousBytes >> 20,
+                    liveBytes >> 20);
+        }
+        if (exceedsLiveLimit(byteCount)) {
             throw new LivemirrorException(
                     SqlState.OUT_OF_MEMORY,
                     "out of memory: %d of the node's %d MiB of heap are in use, and the rest is reserved for replay"

@@ -31,9 +31,24 @@ class HeapGuardTest {
 
     @Test
     void continuesIfReplayFillsTheHeapDuringTheCollection() {
-        HeapGuard guard = new HeapGuard(1000, usedBytes::get, () -> 500, () -> {});
+        HeapGuard guard = new HeapGuard(1000, usedBytes::get, () -> 500, () -> {}, () -> false);
         assertThatCode(() -> guard.waitForFreeHeap(100)).doesNotThrowAnyException();
         assertThatThrownBy(() -> guard.waitForFreeHeap(400)).hasMessageContaining("reserved for replay");
+    }
+
+    @Test
+    void shrinksTheCachesBeforeAStatementFails() {
+        AtomicLong liveBytes = new AtomicLong(900);
+        HeapGuard guard = new HeapGuard(
+                1000,
+                usedBytes::get,
+                usedBytes::get,
+                () -> usedBytes.set(liveBytes.get()),
+                () -> liveBytes.getAndSet(750) > 750);
+        assertThat(guard.isUnderPressure()).isFalse();
+        guard.waitForFreeHeap(0);
+        assertThat(usedBytes).hasValue(750);
+        assertThatThrownBy(() -> guard.waitForFreeHeap(200)).hasMessageContaining("reserved for replay");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.livemirror.server.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.livemirror.core.file.FooterBudget;
 import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.server.config.MemoryLayout;
 import java.lang.management.ManagementFactory;
@@ -13,6 +14,8 @@ import java.util.List;
  * exceeds that limit before it stalls an allocation, and uncommits the memory that it no longer uses. For one thread.
  */
 final class HeapSizer {
+    private static final double SHORTAGE_FRACTION = 0.9;
+
     private final MemoryLayout layout;
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final List<MemoryPoolMXBean> generations = ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -29,6 +32,10 @@ final class HeapSizer {
         long survivorBytes = 0;
         for (MemoryPoolMXBean generation : generations) {
             survivorBytes += generation.getCollectionUsage().getUsed();
+        }
+        // Without statements, no HeapGuard would make room for replay.
+        if (survivorBytes > SHORTAGE_FRACTION * Runtime.getRuntime().maxMemory()) {
+            FooterBudget.shrinkSystemLimits();
         }
         long nextTargetBytes = Math.min(
                 layout.computeHeapTargetBytes(survivorBytes),

@@ -1,0 +1,14 @@
+# HANG15: statements failed while evictable caches filled the heap
+
+**Found by** a review of `HeapShare`, after `stress/random_schema_load.py --seed 5001` had failed with `53200` at 310 of 384 MiB. That failure has not recurred, so its cause is unproven.
+
+**Cause.** The shares fill the 80% of the heap at which statements fail. Footers, dictionaries, pinned files and metadata come on top. The first two take up to a fifth of the heap, and can be read again, but nothing asked them to.
+
+**Fix.** Before a statement fails, both caches shrink to a quarter of their limits for a minute, and the heap is collected again. They also do when 90% of the heap survives a collection, which needs no statement.
+
+**What remains.** The bounds still do not fit together. At `1g`, those that cannot evict add up to about the whole heap, if metadata is at its limit too. No run has reached that.
+Fixed shares for all four were rejected: metadata would get less than 0.5.0 has admitted, so such data would not open.
+
+**Cost.** A statement at the limit waits for a second collection, and footers are read more often for a minute.
+
+**Tests.** `HeapGuardTest.shrinksTheCachesBeforeAStatementFails` and `FooterBudgetTest`. The path without a statement has none.
