@@ -198,11 +198,13 @@ public final class Balancer implements MessageReceiver {
     }
 
     private void storePlan(Catalog catalog, List<SourceDefinition> changes, Set<Integer> expiredNodeIds) {
-        List<Integer> unusedNodeIds = expiredNodeIds.stream()
-                .filter(nodeId -> !catalog.sources().isEmpty()
-                        && catalog.sources().values().stream()
-                                .noneMatch(source ->
-                                        source.placement().logNodeIds().contains(nodeId)))
+        // The first source needs the nodes that can hold it, even if they are silent.
+        List<Integer> unusedNodeIds = catalog.nodes().values().stream()
+                .filter(node -> node.draining() || !catalog.sources().isEmpty())
+                .map(NodeDefinition::id)
+                .filter(expiredNodeIds::contains)
+                .filter(nodeId -> catalog.sources().values().stream()
+                        .noneMatch(source -> source.placement().logNodeIds().contains(nodeId)))
                 .toList();
         if (changes.isEmpty() && unusedNodeIds.isEmpty()) {
             return;

@@ -13,16 +13,17 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Nodes 1 to 3 hold the only source and report. Nodes 4 to 6 ran release 0.3.0 and are silent. */
+/** Nodes 1 to 3 hold the only source, if there is one, and report. Nodes 4 to 6 ran release 0.3.0 and are silent. */
 class NodeRemovalTest {
     private static final LoadReport EMPTY_REPORT = new LoadReport(List.of(), List.of());
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void drainedOrGatewayOnlyHalfLeavesTheCatalogAndTheFeatureLevelRises(boolean isGatewayOnly) throws IOException {
-        Catalog catalog = runBalancer(true, isGatewayOnly);
+    @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+    void drainedOrGatewayOnlyHalfLeavesTheCatalogAndTheFeatureLevelRises(boolean isGatewayOnly, boolean hasSource)
+            throws IOException {
+        Catalog catalog = runBalancer(true, isGatewayOnly, hasSource);
 
         assertThat(catalog.nodes()).containsOnlyKeys(1, 2, 3);
         assertThat(catalog.features().hasLevel2()).isTrue();
@@ -30,19 +31,22 @@ class NodeRemovalTest {
 
     @Test
     void partitionedHalfStaysInTheCatalog() throws IOException {
-        Catalog catalog = runBalancer(false, false);
+        Catalog catalog = runBalancer(false, false, true);
 
         assertThat(catalog.nodes()).hasSize(6);
         assertThat(catalog.features().hasLevel2()).isFalse();
     }
 
-    private static Catalog runBalancer(boolean isDraining, boolean isGatewayOnly) throws IOException {
+    private static Catalog runBalancer(boolean isDraining, boolean isGatewayOnly, boolean hasSource)
+            throws IOException {
         CatalogService catalogs = new CatalogService(new MemoryObjectStore());
         catalogs.update(editor -> {
             for (int nodeId = 1; nodeId <= 3; nodeId++) {
                 editor.putNode(new NodeDefinition(nodeId, "localhost", 0, 0, 0, 0, "", false));
             }
-            editor.createSource("shard", false, null);
+            if (hasSource) {
+                editor.createSource("shard", false, null);
+            }
             for (int nodeId = 4; nodeId <= 6; nodeId++) {
                 editor.putNode(new NodeDefinition(nodeId, "localhost", 0, 0, 0, 0, "", isDraining, isGatewayOnly));
                 editor.registerFeatures(nodeId, new FeatureRange(1, 1));
