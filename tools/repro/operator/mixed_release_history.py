@@ -139,9 +139,10 @@ class UpgradeHistory:
         node_id = self.random.choice([node_id for node_id in self.cluster.processes if node_id != excluded_id])
         launcher = LAUNCHER if self.random.choice(list(self.cluster.processes)) in self.upgraded_ids else EARLIER_LAUNCHER
         status, output = self.cluster.run_http_command(node_id, *arguments, launcher=launcher)
-        if status != 0 and "add --current-disks" in output:
-            # No operation restarts a node on an old copy of its disk.
-            status, output = self.cluster.run_http_command(node_id, *arguments, "--current-disks", launcher=LAUNCHER)
+        if status != 0 and (refusal := re.search(r"nothing was recovered: nodes \[(\d+)[\d, ]*\] run an earlier release", output)):
+            # An upgraded node asks for the rest of the upgrade, which would end the mixed history. No lost node returns here.
+            node_id = int(refusal[1])
+            status, output = self.cluster.run_http_command(node_id, *arguments, launcher=launcher)
         require(status == 0, f"{arguments=} failed on {node_id=} with {launcher=}: {output}")
         return output
 
