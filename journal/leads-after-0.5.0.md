@@ -17,6 +17,4 @@ None has a script. "Read" means that the case comes from reading the code, and "
 | Sources | An idle slot's `catalog_xmin` can lag. During an upgrade, the two releases rank a cut-off node differently, so a source's leader may alternate. | Read |
 | Sources | With a finished PostgreSQL shard, a renamed enum value kept its old label in that shard's rows, and a join with a writable table failed with `42883`. | Seen |
 | Kafka | A snapshot of a run with an unsafe setting is accepted if the setting is corrected between two of the source's readings. | Read |
-| Restarts | On saturated cores, a restarted node was four times not ready after 90 s, with S3. Its logs were not kept. | Seen |
-| Snapshots | `CREATE SNAPSHOT` stayed pending until a sender's stalled transaction committed, after a leader change and an `ALTER TABLE`. | Seen |
-| Tests | No test shows that a backup's hold alone keeps a live source's replaced files. `KafkaTestBase` and the promise check repair MySQL by deleting offsets, not with the manual's `snapshot.mode=always`. The promise check accepts any request for a new Kafka snapshot. | Read |
+| Tests | `KafkaTestBase` and the promise check repair MySQL by deleting offsets, not with the manual's `snapshot.mode=always`. The promise check accepts any request for a new Kafka snapshot. | Read |

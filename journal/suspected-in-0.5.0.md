@@ -16,9 +16,9 @@ cores of a busy machine, which cannot settle the rows that need a high rate.
 | Crash | A replica that was down reserves no metadata. | Open; the code is unchanged. |
 | Hang | A starting node lists every catalog version. | [Fixed for S3](bugs/start-lists-every-catalog-version.md) |
 | Hang | Dashboards slow down while a source is silent. | Open. [Two scans of whole deletion chains](bugs/hang3-duplicate-key-check.md) are fixed, but `source-down` was not repeated. |
-| Hang | A node stays unready after a power loss, or on saturated cores (D13). | Open, not run. A follower must get its backlog below 64 KiB while the senders drain theirs, which could explain both. |
+| Hang | A node stays unready after a power loss, or on saturated cores (D13). | [Two causes are fixed](bugs/hang20-restarted-node-stays-unready.md). It still does while a sender stays at the cluster's capacity. |
 | Hang | A small node collapses under load; rewrites fall behind 600 cursors; a billion rows; ingest stops in a rolling restart. | Open, not run |
-| Promise | DDL on a writable table makes every connector reconcile. | Open. The code still does so for each change of the tables' names, and the delay is unmeasured. |
+| Promise | DDL on a writable table makes every connector reconcile. | It does, and the delay is bounded. With one source of 1,000 tables and 2.5 such statements a second, p99 lag was 47 and 69 ms in two runs of 8 s on three cores, against 15 and 16 ms beside inserts. |
 | Promise | Plain queries fail with `55000` or `40001` while all nodes are up. | Open beyond [the earlier fix](bugs/stale-view-fails-a-query.md); not run |
 | Other | A node that missed 512 starts | It waits for `admin adopt-store`, as the manual says. |
 | Other | Late deletion of garbage; a corrected clock; a load as a deadlock's cause; memory above its limit | Open, not run. The promise check below stayed within 680 of 1,024 MiB. |
