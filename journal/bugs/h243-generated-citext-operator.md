@@ -9,7 +9,8 @@ therefore resolved to the operator of text under the connector's search path.
 
 **Test.** `DdlPositionTest.deletedRowHasNoValueOfAnotherSearchPath`. **Cost.** The snapshots before a superseded row of such a table are refused.
 
-**Open: a hot row refuses every query.** Both parts were tried by hand on PostgreSQL 18.
+**Open: a hot row refuses every query.** The first four cases of the script pass if their writer pauses once: two of them got 10 and 24 answers in 10 s. `--case continuous_updates` got none in two runs.
+Both parts were tried by hand on PostgreSQL 18.
 
 - A function's body has no fix. Two writers with different search paths inserted `Delivered`, and `is_final(status)` stored true for one and false for the other. The stream has neither the value nor the path.
 - `NULLIF` gave the stored value once the search path had the operator's schema, and the wrong one without. That was not built: the expression's other names would then resolve

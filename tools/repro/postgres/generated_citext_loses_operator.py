@@ -14,6 +14,7 @@ from pgwire import Row, SqlError
 from postgres_source import repeat_action
 
 SAMPLE_SECONDS = 10
+MIN_ANSWER_COUNT = 50
 EXPECTED_ROWS = {("Delivered", "t"), ("created", "f")}
 
 
@@ -58,4 +59,25 @@ def check_function_body(context: Context, is_control: bool) -> None:
     sample_hot_row(context, "is_final(status)", is_control)
 
 
-run_cases("generated_citext_loses_operator", check_simple_case, check_nullif, check_is_distinct_from, check_function_body)
+def check_continuous_updates(context: Context, is_control: bool) -> None:
+    """The other cases pass if their writer pauses once. This writer runs in the server, and never repeats a value."""
+    expression = "status = 'delivered'" if is_control else "NULLIF(status, 'delivered') IS NULL"
+    database = context.mirror_database(
+        "CREATE EXTENSION citext",
+        f"CREATE TABLE t (id int PRIMARY KEY, status citext, is_delivered bool GENERATED ALWAYS AS ({expression}) STORED)",
+        "INSERT INTO t VALUES (1, 'created')")
+    context.compare_rows()
+    script = "DO $$ BEGIN FOR n IN 1..500 LOOP UPDATE t SET status = clock_timestamp()::text; COMMIT; PERFORM pg_sleep(0.001); END LOOP; END $$"
+    answer_count = 0
+    with database.open_connection() as source, context.cluster.connect() as mirror:
+        source.execute("SET synchronous_commit = off")
+        with repeat_action(lambda: source.execute(script)):
+            time.sleep(1)
+            deadline = time.monotonic() + SAMPLE_SECONDS
+            while time.monotonic() < deadline and answer_count < MIN_ANSWER_COUNT:
+                with suppress(SqlError):
+                    answer_count += len(mirror.execute("SELECT is_delivered FROM t").rows)
+    require(answer_count == MIN_ANSWER_COUNT, f"the queries waited or were refused: answer_count={answer_count} in {SAMPLE_SECONDS} s")
+
+
+run_cases("generated_citext_loses_operator", check_simple_case, check_nullif, check_is_distinct_from, check_function_body, check_continuous_updates)
