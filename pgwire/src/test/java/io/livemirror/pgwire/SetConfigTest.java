@@ -63,6 +63,18 @@ class SetConfigTest extends ServerTestBase {
                 SELECT set_config('a.b', n::text, true) FROM generate_series(2, 9) n LIMIT 1 -> 2 -> 2
                 SELECT set_config('a.b', n::text, true) FROM generate_series(2, 9) n ORDER BY abs(n - 5) LIMIT 1 -> 5 -> 5
                 SELECT set_config('a.b', n::text, true) FROM generate_series(2, 3) n ORDER BY n DESC -> 3;2 -> 2
+                SELECT (SELECT max(set_config('a.b', m::text, true)) FROM generate_series(2, 9) m WHERE m = n) FROM generate_series(2, 9) n LIMIT 1 -> 2 -> 2
+                SELECT (SELECT max(set_config('a.b', m::text, true)) FROM generate_series(2, 9) m WHERE m = n) FROM generate_series(2, 9) n ORDER BY abs(n - 5) LIMIT 1 -> 5 -> 5
+                SELECT (SELECT set_config('a.b', m::text, true) FROM generate_series(2, 9) m WHERE m = n) FROM generate_series(2, 9) n ORDER BY n DESC LIMIT 3 -> 9;8;7 -> 7
+                SELECT '5' IN (SELECT set_config('a.b', m::text, true) FROM generate_series(2, 9) m WHERE m = n), count(*) OVER () FROM generate_series(2, 9) n ORDER BY abs(n - 5) LIMIT 1 -> t|8 -> 5
+                SELECT CASE WHEN n > 3 THEN ARRAY(SELECT set_config('a.b', m::text, true) FROM generate_series(2, 9) m WHERE m = n) END FROM generate_series(2, 9) n ORDER BY n LIMIT 3 -> null;null;{4} -> 4
+                SELECT n FROM (SELECT n, (SELECT set_config('a.b', n::text, true)) FROM generate_series(2, 9) n) q ORDER BY abs(n - 5) LIMIT 1 -> 5 -> 9
+                SELECT (SELECT set_config('a.b', n::text, true)) FROM generate_series(2, 9) n ORDER BY 1 LIMIT 1 -> 2 -> 9
+                SELECT coalesce(n > 0, n > ALL (SELECT set_config('a.b', '2', true)::int WHERE n = 2)) FROM generate_series(1, 2) n -> t;t -> 1
+                SELECT CASE n WHEN 1 THEN (SELECT set_config('a.b', '2', true) WHERE n = 2) END IS NULL FROM generate_series(1, 2) n -> t;t -> 1
+                SELECT CASE n WHEN 2 THEN (SELECT set_config('a.b', '2', true) WHERE n = 2) END IS NULL FROM generate_series(1, 2) n -> t;f -> 2
+                SELECT n = 1 AND '2' IN (SELECT set_config('a.b', '2', true) WHERE n = 2) FROM generate_series(1, 2) n -> f;f -> 1
+                SELECT n > 0 OR EXISTS (SELECT WHERE n = 2 AND set_config('a.b', '2', true) = '2') FROM generate_series(1, 2) n -> t;t -> 1
                 """.lines().toList();
         SoftAssertions assertions = new SoftAssertions();
         for (String line : lines) {

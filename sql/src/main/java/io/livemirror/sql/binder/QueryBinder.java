@@ -52,7 +52,8 @@ final class QueryBinder {
     private BoundQuery bindBody(Query query, Scope scope, boolean keepsUnknown) {
         return switch (query.body()) {
             case SelectBody select ->
-                new SelectBinder(context, select, scope).bindSelect(query.orderBy(), keepsUnknown);
+                new SelectBinder(context, select, scope)
+                        .bindSelect(query.orderBy(), query.limit() != null, keepsUnknown);
             case Query.AssignedBody assigned -> bindAssignedRows(assigned, scope);
             case Query.MergeBody merge -> new MergeBinder(context, scope).bindMerge(merge);
             case ValuesBody values -> bindOrderBy(query, bindValues(values, scope), scope);
@@ -221,12 +222,7 @@ final class QueryBinder {
                 : List.of();
         Limit limit = new Limit(
                 bindRowCount(query.limit(), "LIMIT", scope), bindRowCount(query.offset(), "OFFSET", scope), tieKeys);
-        LogicalNode plan = input.plan();
-        // A batch has more rows than the limit, and those must not have side effects.
-        return input.withPlan(
-                plan.computesSideEffect() && limit.limit() != null
-                        ? plan.withInputs(LogicalNode.of(limit, plan.getInput()))
-                        : LogicalNode.of(limit, plan));
+        return input.withPlan(LimitedSideEffects.addLimit(input.plan(), limit));
     }
 
     private @Nullable Expression bindRowCount(@Nullable ExpressionNode node, String clauseName, Scope scope) {

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Binds one SELECT with its ORDER BY clause, in the order in which SQL evaluates its clauses. */
 final class SelectBinder {
@@ -49,7 +50,7 @@ final class SelectBinder {
         this.plan = from.plan();
     }
 
-    BoundQuery bindSelect(List<Query.SortItem> orderBy, boolean keepsUnknown) {
+    BoundQuery bindSelect(List<Query.SortItem> orderBy, boolean hasLimit, boolean keepsUnknown) {
         SelectCalls calls = new SelectCalls(plan, select);
         ExpressionBinder outputBinder = new ExpressionBinder(context, scope, new Clause("SELECT", calls, true, true));
         outputs = bindItems(outputBinder);
@@ -79,7 +80,7 @@ final class SelectBinder {
             addFilter(having);
         }
         calls.windowInferences.forEach(Runnable::run);
-        materializeValues(keepsUnknown && !select.distinct());
+        materializeValues(hasLimit, keepsUnknown && !select.distinct());
         if (orderKeys.isEmpty() && !select.distinct() && distinctKeys.isEmpty() && addsOnlySubqueries(calls.input)) {
             // PostgreSQL keeps the order of a sorted subquery or a series, which the joins of subqueries would lose.
             orderKeys = calls.input.findOrdering();
@@ -167,13 +168,14 @@ final class SelectBinder {
     }
 
     /** Turns every output, sort key and DISTINCT ON key into a column of the plan. */
-    private void materializeValues(boolean keepsUnknown) {
+    private void materializeValues(boolean hasLimit, boolean keepsUnknown) {
         List<Expression> values = new ArrayList<>();
         mapValues(value -> {
             values.add(value);
             return value;
         });
-        plan = context.pendingOperators.attachOperators(plan, values);
+        LogicalNode input = plan;
+        plan = context.pendingOperators.attachOperators(input, values);
         List<Assignment> assignments = new ArrayList<>();
         UnaryOperator<Expression> materializer =
                 value -> keepsUnknown && value.type().kind() == TypeKind.UNKNOWN
@@ -199,7 +201,30 @@ final class SelectBinder {
                 .map(key -> outputColumns.computeIfAbsent(key, materializer))
                 .toList();
         postponeSideEffects(assignments);
-        plan = plan.addColumns(assignments);
+        if (hasLimit
+                && !select.distinct()
+                && distinctKeys.isEmpty()
+                && LimitedSideEffects.addsSubqueryWithSideEffect(plan, input)) {
+            postponeSubqueries(input, assignments);
+        } else {
+            plan = plan.addColumns(assignments);
+        }
+    }
+
+    /** Sorts the rows before the subqueries that the keys do not need, so that the LIMIT can precede those too. */
+    private void postponeSubqueries(LogicalNode input, List<Assignment> assignments) {
+        ColumnSet keys = ColumnSet.of(OrderKey.getValues(orderKeys));
+        Map<Boolean, List<Assignment>> assignmentsByIsKey =
+                assignments.stream().collect(Collectors.partitioningBy(each -> keys.contains(each.column())));
+        List<Assignment> keyAssignments = assignmentsByIsKey.getOrDefault(true, List.of());
+        plan = LimitedSideEffects.sortBeforeSubqueries(
+                        plan,
+                        input,
+                        keys.unite(ColumnSet.of(Assignment.getValues(keyAssignments))),
+                        rows -> orderKeys.isEmpty()
+                                ? rows
+                                : LogicalNode.of(new Sort(orderKeys), rows.addColumns(keyAssignments)))
+                .addColumns(assignmentsByIsKey.getOrDefault(false, List.of()));
     }
 
     /** As in PostgreSQL, side effects follow the order of the result, so that a LIMIT ends them. */

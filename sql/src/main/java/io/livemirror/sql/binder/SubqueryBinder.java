@@ -60,7 +60,7 @@ final class SubqueryBinder {
         return hasSideEffect(plan) ? DeferredEffects.attachEffects(DeferredEffects.NO_ID, result) : result;
     }
 
-    private static boolean hasSideEffect(LogicalNode plan) {
+    static boolean hasSideEffect(LogicalNode plan) {
         return plan.listExpressions().stream().anyMatch(ExpressionProperties::hasSideEffect);
     }
 
@@ -111,7 +111,7 @@ final class SubqueryBinder {
                 : addJoin(column, new Join(JoinType.SINGLE, List.of()), plan);
     }
 
-    /** If the subquery can fail, its guard is the join's conjunct. That is a column, whose value GROUP BY can rewrite. */
+    /** If the subquery can fail or has a side effect, its guard is the join's conjunct. That is a column, whose value GROUP BY can rewrite. */
     private Expression addJoin(ColumnReference result, Join join, LogicalNode plan) {
         boolean isFallible = (join.type() == JoinType.SINGLE ? !plan.hasAtMostOneRow() : Guard.isFallible(join))
                 || Guard.isFallible(plan)

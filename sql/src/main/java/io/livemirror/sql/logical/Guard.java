@@ -3,6 +3,7 @@ package io.livemirror.sql.logical;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.Literals;
@@ -17,13 +18,17 @@ public record Guard(Expression condition) {
     /** These overflow only at 131,072 digits. */
     private static final Set<String> NUMERIC_OPERATORS = Set.of("+", "-", "*");
 
-    /** Returns whether {@code expression} can fail on some row. A reference to an initial query that has failed does too. */
+    /**
+     * Returns whether {@code expression} can fail on some row. A reference to an initial query that has failed does too. A side effect
+     * needs the same guard, whatever its arguments are.
+     */
     public static boolean isFallible(Expression expression) {
-        return Expressions.containsNode(expression, node -> switch (node) {
-            case Expression.OuterReference _ -> true;
-            case Expression.Call call -> !isInfallible(call) && Expressions.canNodeFail(call);
-            default -> Expressions.canNodeFail(node);
-        });
+        return ExpressionProperties.hasSideEffect(expression)
+                || Expressions.containsNode(expression, node -> switch (node) {
+                    case Expression.OuterReference _ -> true;
+                    case Expression.Call call -> !isInfallible(call) && Expressions.canNodeFail(call);
+                    default -> Expressions.canNodeFail(node);
+                });
     }
 
     public static boolean isFallible(LogicalOperator operator) {
@@ -49,9 +54,11 @@ public record Guard(Expression condition) {
         return !condition.equals(Literal.TRUE) && isFallible(value) ? createCase(value) : value;
     }
 
-    /** Protects each computation of a subquery that reads an outer row. Plain comparisons remain join keys. */
+    /** Protects each computation of a subquery that reads an outer row, or has a side effect for one. Plain comparisons remain join keys. */
     public LogicalNode protectSubquery(LogicalNode subquery) {
-        Predicate<Expression> readsOuterRow = subquery.getFreeColumns()::isReadBy;
+        ColumnSet outerColumns = subquery.getFreeColumns();
+        Predicate<Expression> readsOuterRow = expression -> outerColumns.isReadBy(expression)
+                || (!outerColumns.isEmpty() && ExpressionProperties.hasSideEffect(expression));
         return subquery.rewriteBottomUp(node -> new LogicalNode(
                 OperatorRewriter.mapExpressions(
                         node.getOperator(),
