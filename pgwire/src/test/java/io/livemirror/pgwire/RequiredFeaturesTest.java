@@ -18,6 +18,14 @@ class RequiredFeaturesTest extends ServerTestBase {
                 .contains("feature level 4");
     }
 
+    @Test
+    void commaInARolesSchemaNameIsRefusedAtLevel3() throws IOException {
+        server.catalogService.update(editor -> editor.registerFeatures(1, new FeatureRange(1, 3)));
+        client.queryRows("ALTER ROLE livemirror SET search_path = \"Sales\", public");
+        assertThat(client.queryError("ALTER ROLE livemirror SET search_path = \"sales,2027\""))
+                .contains("feature level 4");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -48,7 +48,9 @@ final class SessionState {
         this.memory = new SessionMemory(service, activity, SessionResources.resolve(service, role.id(), role.id()));
         this.objects = new SessionObjects(memory);
         this.transaction = new Transaction(service, settings, objects, activity, memory, this::sendWarning);
-        role.settings().forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));
+        role.settings()
+                .forEach((name, value) ->
+                        settings.setInitialValue(Settings.getSetting(name), Settings.decodeRoleValue(name, value)));
         initialSettings.forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));
         getCurrentRole();
     }
@@ -64,7 +66,8 @@ final class SessionState {
     SearchPath getSearchPath(SessionSettings values) {
         String roleName = values.getValue(Settings.ROLE);
         SearchPath path = SearchPath.fromSetting(
-                values.getValue(Settings.SEARCH_PATH), roleName.equals(NO_ROLE) ? activity.getRoleName() : roleName);
+                values.getValue(Settings.SEARCH_PATH).names(),
+                roleName.equals(NO_ROLE) ? activity.getRoleName() : roleName);
         Catalog catalog = transaction.getNewestCatalog();
         RoleDefinition role = catalog.getAccess().schemas().isEmpty() ? null : findRole(catalog, roleName);
         return role == null ? path : path.retainUsableSchemas(new RoleRights(catalog, role));

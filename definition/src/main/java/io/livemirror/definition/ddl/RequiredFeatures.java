@@ -6,8 +6,10 @@ import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.relation.CatalogLookup;
+import io.livemirror.definition.setting.Settings;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.sql.parser.Identifiers;
 import io.livemirror.sql.planner.PlannedQuery;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
@@ -47,6 +49,9 @@ final class RequiredFeatures {
                     requireLevel(after, level, "a role's setting " + key);
                 }
             });
+            if (hasCommaInSchemaName(role) && (previous == null || !hasCommaInSchemaName(previous))) {
+                requireLevel(after, 4, "a name with a comma in a role's search_path");
+            }
         }
         for (ViewDefinition view : after.views().values()) {
             ViewDefinition previous = before.views().get(view.id());
@@ -62,6 +67,15 @@ final class RequiredFeatures {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "%s needs feature level %d; upgrade every node first".formatted(featureName, level));
         }
+    }
+
+    /** Earlier releases split {@code search_path} at every comma. */
+    private static boolean hasCommaInSchemaName(RoleDefinition role) {
+        String key = Settings.SEARCH_PATH.getKey();
+        return Identifiers.parseList(
+                        Settings.decodeRoleValue(key, role.settings().getOrDefault(key, "")))
+                .stream()
+                .anyMatch(name -> name.contains(","));
     }
 
     private static void checkViewQuery(Catalog catalog, PlannedQuery query) {

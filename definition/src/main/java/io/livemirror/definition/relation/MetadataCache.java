@@ -13,6 +13,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.thread.ThreadBudget;
+import io.livemirror.definition.setting.Settings;
 import io.livemirror.sql.ast.ExpressionNode.Constant;
 import io.livemirror.sql.ast.ExpressionNode.ConstantKind;
 import io.livemirror.sql.parser.SqlParser;
@@ -236,7 +237,7 @@ public final class MetadataCache {
 
     private static DatabaseMetadata.Role describeRole(Catalog catalog, RoleDefinition role) {
         List<String> settings = role.settings().entrySet().stream()
-                .map(entry -> entry.getKey() + "=" + entry.getValue())
+                .map(entry -> entry.getKey() + "=" + Settings.decodeRoleValue(entry.getKey(), entry.getValue()))
                 .sorted()
                 .toList();
         return new DatabaseMetadata.Role(

@@ -21,14 +21,10 @@ public record SearchPath(List<String> schemaNames) {
     public static final List<String> BUILT_IN_SCHEMA_NAMES =
             List.of(PgCatalog.SCHEMA_NAME, PgCatalog.INFORMATION_SCHEMA_NAME, SystemTables.SCHEMA_NAME);
 
-    /** Removes the quotes from the items of {@code search_path}, and replaces {@code $user}. */
-    public static SearchPath fromSetting(List<String> items, String roleName) {
-        List<String> schemaNames = new ArrayList<>(items.size());
-        for (String item : items) {
-            boolean isQuoted = item.length() > 2 && item.startsWith("\"") && item.endsWith("\"");
-            String name = isQuoted ? item.substring(1, item.length() - 1).replace("\"\"", "\"") : item;
-            schemaNames.add(name.equals("$user") ? roleName : name);
-        }
+    /** Replaces {@code $user} in the names of {@code search_path}. */
+    public static SearchPath fromSetting(List<String> names, String roleName) {
+        List<String> schemaNames = new ArrayList<>(names);
+        schemaNames.replaceAll(name -> name.equals("$user") ? roleName : name);
         return new SearchPath(schemaNames);
     }
 

@@ -37,6 +37,8 @@ record SettingType<T>(String name, BiFunction<String, ZoneId, T> parser, Functio
             "string", SettingType::parseTimestamp, micros -> micros == Settings.OFF ? "" : formatTimestamp(micros));
     static final SettingType<List<String>> NAME_LIST =
             new SettingType<>("string", (text, _) -> splitList(text), names -> String.join(", ", names));
+    static final SettingType<SchemaList> SCHEMA_LIST =
+            new SettingType<>("string", (text, _) -> SchemaList.parseText(text), SchemaList::text);
     static final SettingType<SessionTimeZone> TIME_ZONE =
             new SettingType<>("string", (text, _) -> SessionTimeZone.parse(text), SessionTimeZone::name);
 

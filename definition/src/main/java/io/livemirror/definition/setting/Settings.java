@@ -95,8 +95,8 @@ public final class Settings {
             define("application_name", SettingType.STRING, "", "The name shown in system.queries.", REPORTED);
     public static final Setting<SessionTimeZone> TIME_ZONE =
             define("TimeZone", SettingType.TIME_ZONE, "UTC", "The zone of timestamptz input and output.", REPORTED);
-    public static final Setting<List<String>> SEARCH_PATH = define(
-            "search_path", SettingType.NAME_LIST, "\"$user\", public", "The schemas of unqualified names.", REPORTED);
+    public static final Setting<SchemaList> SEARCH_PATH = define(
+            "search_path", SettingType.SCHEMA_LIST, "\"$user\", public", "The schemas of unqualified names.", REPORTED);
     public static final Setting<String> ROLE =
             define("role", SettingType.STRING, "none", "The role whose rights apply, if not the session's.");
     public static final Setting<String> SESSION_AUTHORIZATION =
@@ -170,6 +170,11 @@ public final class Settings {
 
     public static LivemirrorException createUnrecognized(String name) {
         return PostgresNames.createMissingSettingError(name);
+    }
+
+    /** Returns the text that {@code set_config} would take for a role's {@code storedText} of the setting {@code key}. */
+    public static String decodeRoleValue(String key, String storedText) {
+        return key.equals(SEARCH_PATH.getKey()) ? SchemaList.quoteStoredNames(storedText) : storedText;
     }
 
     /** Formats a snapshot timestamp as results report it: in UTC, whatever the session's time zone. */

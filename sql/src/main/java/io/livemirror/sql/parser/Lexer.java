@@ -101,7 +101,7 @@ final class Lexer {
         addToken(Kind.QUOTED_IDENTIFIER, truncateIdentifier(name));
     }
 
-    private static String truncateIdentifier(String name) {
+    static String truncateIdentifier(String name) {
         byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
         if (bytes.length <= MAX_IDENTIFIER_BYTES) {
             return name;

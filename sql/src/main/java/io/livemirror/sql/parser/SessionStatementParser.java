@@ -1,5 +1,6 @@
 package io.livemirror.sql.parser;
 
+import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.ast.SessionStatement;
 import io.livemirror.sql.ast.SessionStatement.Begin;
 import io.livemirror.sql.ast.SessionStatement.CloseCursor;
@@ -134,7 +135,11 @@ final class SessionStatementParser {
         if (tokens.isAt("interval") && name.equals("timezone")) {
             throw tokens.createUnsupported("SET TIME ZONE INTERVAL");
         }
-        return new SetSetting(name, String.join(", ", tokens.readList(tokens::readOptionValue)), isLocal);
+        // Each item of search_path is one name, even if it is a string with a comma.
+        List<String> items = tokens.readList(() -> name.equals("search_path")
+                ? PostgresNames.quoteIdentifier(tokens.readOptionValue())
+                : tokens.readOptionValue());
+        return new SetSetting(name, String.join(", ", items), isLocal);
     }
 
     static String readSettingName(TokenStream tokens) {

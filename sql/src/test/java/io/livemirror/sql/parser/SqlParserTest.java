@@ -111,7 +111,7 @@ class SqlParserTest {
     @Test
     void parsesSessionStatements() {
         assertThat(parseStatement("SET LOCAL search_path TO a, \"B\""))
-                .isEqualTo(new SetSetting("search_path", "a, B", true));
+                .isEqualTo(new SetSetting("search_path", "a, \"B\"", true));
         assertThat(parseStatement("SET TIME ZONE -7")).isEqualTo(new SetSetting("timezone", "-7", false));
         assertThat(parseStatement("SHOW TRANSACTION ISOLATION LEVEL"))
                 .isEqualTo(new ShowSetting("transaction_isolation"));
