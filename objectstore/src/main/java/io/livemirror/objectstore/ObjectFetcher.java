@@ -1,18 +1,16 @@
 package io.livemirror.objectstore;
 
+import io.livemirror.core.io.DetachedTransfers;
 import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.CachedObject.Range;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,23 +52,32 @@ final class ObjectFetcher implements AutoCloseable {
         if (object.requestChunks(start, end)) {
             return false;
         }
-        IoClass.runBlockingTransfer(() -> {
-            List<Range> ranges;
-            do {
-                ranges = object.beginRead(start, end, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT);
-            } while (fetchRanges(object, ranges, true));
+        return DetachedTransfers.callTransfer(() -> {
+            // The reader may leave before the range is complete.
+            object.addReads(1);
+            try {
+                List<Range> ranges;
+                do {
+                    ranges = object.beginRead(start, end, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT);
+                } while (fetchRanges(object, ranges, true));
+                return true;
+            } finally {
+                object.addReads(-1);
+            }
         });
-        return true;
     }
 
     /** Fetches the absent chunks of an open object for as long as that evicts nothing that is in use. */
     void fillObject(CachedObject object) throws IOException {
-        List<Range> ranges;
-        do {
-            ranges = object.isOpen()
-                    ? object.claimRanges(0, object.size, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT)
-                    : List.of();
-        } while (fetchRanges(object, ranges, false));
+        DetachedTransfers.callTransfer(() -> {
+            List<Range> ranges;
+            do {
+                ranges = object.isOpen()
+                        ? object.claimRanges(0, object.size, RANGE_BYTES, MAX_PARALLEL_RANGE_COUNT)
+                        : List.of();
+            } while (fetchRanges(object, ranges, false));
+            return true;
+        });
     }
 
     void scheduleFill(CachedObject object) {
@@ -93,8 +100,7 @@ final class ObjectFetcher implements AutoCloseable {
 
     void downloadRange(CachedObject object, Range range) throws IOException {
         try (DiskFile target = object.file.openForWriting()) {
-            IoScheduler.DOWNLOADS.runRequest(
-                    range.getByteCount(), () -> bucket.copyRange(object.key, range.start(), range.end(), target));
+            bucket.copyRange(object.key, range.start(), range.end(), target);
         }
     }
 
@@ -109,7 +115,7 @@ final class ObjectFetcher implements AutoCloseable {
         CacheFile file = cache.createFile(key);
         try (DiskFile target = file.openForWriting()) {
             long size = bucket.copyTail(key, tailBytes, target);
-            target.sync();
+            IoClass.runBlockingTransfer(target::sync);
             CachedObject object = new CachedObject(key, size, file, Math.max(0, size - tailBytes));
             cache.reserveBytes(object.countPresentBytes());
             return object;
@@ -126,29 +132,11 @@ final class ObjectFetcher implements AutoCloseable {
         }
         boolean isComplete = !ranges.isEmpty();
         for (Future<Boolean> fetch : ranges.stream()
-                .map(range -> startTask(() -> fetchRange(object, range, isNeeded)))
+                .map(range -> DetachedTransfers.startTransfer(() -> fetchRange(object, range, isNeeded)))
                 .toList()) {
-            isComplete &= waitForResult(fetch);
+            isComplete &= DetachedTransfers.waitForResult(fetch);
         }
         return isComplete;
-    }
-
-    private static <T> Future<T> startTask(ScopedValue.CallableOp<T, IOException> action) {
-        IoClass ioClass = IoClass.getCurrent();
-        FutureTask<T> task = new FutureTask<>(() -> ioClass.callAction(action));
-        Thread.startVirtualThread(task);
-        return task;
-    }
-
-    private static <T> T waitForResult(Future<T> task) throws IOException {
-        try {
-            return task.get();
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("a download was interrupted");
-        }
     }
 
     private boolean fetchRange(CachedObject object, Range range, boolean isNeeded) throws IOException {

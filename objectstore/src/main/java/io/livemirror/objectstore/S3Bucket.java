@@ -1,7 +1,9 @@
 package io.livemirror.objectstore;
 
+import io.livemirror.core.io.DetachedTransfers;
 import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.IoClass;
+import io.livemirror.core.io.IoScheduler;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -212,8 +215,9 @@ final class S3Bucket implements AutoCloseable {
     }
 
     byte[] get(String key) throws IOException {
-        return call(
+        return callRead(
                         key,
+                        0,
                         () -> client.getObjectAsBytes(
                                 request -> request.bucket(settings.bucket()).key(keyPrefix + key)))
                 .asByteArrayUnsafe();
@@ -222,8 +226,9 @@ final class S3Bucket implements AutoCloseable {
     byte[] getRange(String key, long offset, int maxByteCount) throws IOException {
         String range = "bytes=%d-%d".formatted(offset, offset + maxByteCount - 1);
         try {
-            return call(
+            return callRead(
                             key,
+                            maxByteCount,
                             () -> client.getObjectAsBytes(request -> request.bucket(settings.bucket())
                                     .key(keyPrefix + key)
                                     .range(range)))
@@ -255,8 +260,9 @@ final class S3Bucket implements AutoCloseable {
 
     /** A negative {@code start} stands for the object's end. */
     private long copyBytes(String key, String range, long start, long byteCount, DiskFile target) throws IOException {
-        return call(
+        return callRead(
                 key,
+                byteCount,
                 () -> client.getObject(
                         request -> request.bucket(settings.bucket())
                                 .key(keyPrefix + key)
@@ -294,16 +300,18 @@ final class S3Bucket implements AutoCloseable {
     }
 
     long getSize(String key) throws IOException {
-        return call(
+        return callRead(
                         key,
+                        0,
                         () -> client.headObject(
                                 request -> request.bucket(settings.bucket()).key(keyPrefix + key)))
                 .contentLength();
     }
 
     List<String> list(String prefix) throws IOException {
-        return call(
+        return callRead(
                 prefix,
+                0,
                 () -> client
                         .listObjectsV2Paginator(
                                 request -> request.bucket(settings.bucket()).prefix(keyPrefix + prefix))
@@ -315,7 +323,7 @@ final class S3Bucket implements AutoCloseable {
     }
 
     ObjectStore.KeyPage listPage(String prefix, String startKey) throws IOException {
-        return call(prefix, () -> {
+        return callRead(prefix, 0, () -> {
             List<String> keys = new ArrayList<>();
             // A server may truncate a page before its first key.
             for (ListObjectsV2Response page : client.listObjectsV2Paginator(request -> request.bucket(settings.bucket())
@@ -384,6 +392,15 @@ final class S3Bucket implements AutoCloseable {
     @Override
     public void close() {
         client.close();
+    }
+
+    /** Each read of objects or keys passes here, so a query's is always cancellable, holds no slot and counts as a download. */
+    private <T> T callRead(String key, long byteCount, Supplier<T> request) throws IOException {
+        return DetachedTransfers.callTransfer(() -> {
+            AtomicReference<T> response = new AtomicReference<>();
+            IoScheduler.DOWNLOADS.runRequest(byteCount, () -> response.set(call(key, request)));
+            return Objects.requireNonNull(response.get());
+        });
     }
 
     /** A background job holds its write buffers until it ends. Once it has failed, they move to the local disk, and it is retried. */

@@ -1,6 +1,5 @@
 package io.livemirror.objectstore;
 
-import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -31,7 +30,7 @@ final class UncachedFile implements ReadableFile {
         for (long offset = 0; offset < target.byteSize(); ) {
             long start = (position + offset) & -WINDOW_BYTES;
             if (start != windowStart) {
-                IoScheduler.DOWNLOADS.runRequest(WINDOW_BYTES, () -> window = store.getRange(key, start, WINDOW_BYTES));
+                window = store.getRange(key, start, WINDOW_BYTES);
                 windowStart = start;
             }
             long windowOffset = position + offset - start;

@@ -294,7 +294,7 @@ final class GatherExecution {
     }
 
     /**
-     * A thread cannot leave a stalled download, so the query can leave a local part only by starting again, before its first row. Where that
+     * A thread leaves a stalled download only if its task is cancelled, so the query can leave a local part only by starting again, before its first row. Where that
      * has been needed, or may come too late, this node runs the part like a remote one.
      */
     private boolean needsOwnTask(List<Split> localSplits) {

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +50,10 @@ final class ReplicaChooser {
     private final boolean isNamed;
     private final QueryTask task;
     private final Map<Integer, Integer> failureCounts = new ConcurrentHashMap<>();
+    /** When each node last refused because it opens a checkpoint. They take turns, since that may last as long as a store's stall. */
+    private final Map<Integer, Long> refusalNumbers = new ConcurrentHashMap<>();
+
+    private final AtomicLong refusalCount = new AtomicLong();
     private final Map<Replica, LivemirrorException> replicaErrors = new ConcurrentHashMap<>();
 
     private record Replica(int sourceId, int nodeId) {}
@@ -253,6 +258,9 @@ final class ReplicaChooser {
                     .forEach(source -> replicaErrors.put(new Replica(source.id(), nodeId), failure.getError()));
             return;
         }
+        if (failure.getKind() == FragmentFailure.Kind.RESTORING) {
+            refusalNumbers.put(nodeId, refusalCount.incrementAndGet());
+        }
         int maximumCount = failure.getKind() == FragmentFailure.Kind.RESTORING ? 2 : Integer.MAX_VALUE;
         int failureCount = failureCounts.merge(nodeId, 1, (count, _) -> Math.min(count + 1, maximumCount));
         if (failureCount > MAX_CONSECUTIVE_FAILURES) {
@@ -321,12 +329,15 @@ final class ReplicaChooser {
         return bestNodeId;
     }
 
-    /** Orders replicas by their failures in this query, then by silence, warmth, the preference and the placement. */
+    /** Orders replicas by their failures in this query, then by silence, their turn after a refusal, warmth, the preference and the placement. */
     private boolean isPreferred(
             SourceDefinition source, int nodeId, int otherNodeId, Set<Integer> preferredNodeIds, WatermarkView view) {
         int order = Integer.compare(getFailureCount(nodeId), getFailureCount(otherNodeId));
         if (order == 0) {
             order = Boolean.compare(remoteFragments.isSilent(nodeId), remoteFragments.isSilent(otherNodeId));
+        }
+        if (order == 0) {
+            order = Long.compare(refusalNumbers.getOrDefault(nodeId, 0L), refusalNumbers.getOrDefault(otherNodeId, 0L));
         }
         if (order == 0) {
             order = Boolean.compare(isWarming(source, nodeId, view), isWarming(source, otherNodeId, view));

@@ -7,6 +7,7 @@ import io.livemirror.cluster.retention.SnapshotObjects;
 import io.livemirror.cluster.source.pin.PinResult;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.io.IoClass;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.storage.CheckpointArchive;
 import io.livemirror.storage.SnapshotPin;
@@ -61,11 +62,13 @@ public final class OpenSnapshots implements NamedSnapshotPins, AutoCloseable {
         return new SnapshotDefinitions(objects);
     }
 
-    /** Returns the stored catalog of a ready snapshot. Blocks. */
+    /** Returns the stored catalog of a ready snapshot. It blocks as a scan does, so the statement can be cancelled. */
     public Catalog loadDefinitions(NamedSnapshot snapshot) {
         Definitions cached = definitionsById.get(snapshot.id());
         try {
-            Catalog catalog = cached != null ? cached.catalog : objects.readDefinitions(snapshot.id());
+            Catalog catalog = cached != null
+                    ? cached.catalog
+                    : IoClass.SCAN.callAction(() -> objects.readDefinitions(snapshot.id()));
             definitionsById.put(snapshot.id(), new Definitions(catalog, System.nanoTime()));
             return catalog;
         } catch (IOException e) {

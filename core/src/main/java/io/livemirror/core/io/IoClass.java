@@ -73,11 +73,8 @@ public enum IoClass {
         }
     }
 
-    void runAction(ResourceShare share, Action<IOException> action) throws IOException {
-        ScopedValue.where(CURRENT_SHARE, share).call(() -> {
-            runAction(action);
-            return true;
-        });
+    <T> T callAction(ResourceShare share, ScopedValue.CallableOp<T, IOException> action) throws IOException {
+        return ScopedValue.where(CURRENT_SHARE, share).call(() -> callAction(action));
     }
 
     public void runAction(Action<IOException> action) throws IOException {

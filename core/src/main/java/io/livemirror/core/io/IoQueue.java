@@ -36,10 +36,12 @@ public final class IoQueue {
                 new Semaphore(0));
         addRequest(request);
         request.start.acquireUninterruptibly();
+        boolean hasSucceeded = false;
         try {
             transfer.run();
+            hasSucceeded = true;
         } finally {
-            finishRequest(request);
+            finishRequest(request, hasSucceeded);
         }
     }
 
@@ -47,7 +49,7 @@ public final class IoQueue {
         return requests.getSize();
     }
 
-    /** Returns a number that changes when a request ends, or -1 if none is in flight. */
+    /** Returns a number that changes when a request succeeds, or -1 if none is in flight. */
     public synchronized long getProgressCount() {
         return bytesInFlight == 0 ? -1 : finishedCount;
     }
@@ -57,9 +59,9 @@ public final class IoQueue {
         startRequests();
     }
 
-    private synchronized void finishRequest(Request request) {
+    private synchronized void finishRequest(Request request, boolean hasSucceeded) {
         bytesInFlight -= request.byteCount;
-        finishedCount++;
+        finishedCount += hasSucceeded ? 1 : 0;
         startRequests();
     }
 

@@ -56,7 +56,7 @@ final class ReadAheadQueue {
     private void runNextLoad() {
         Load load = takeLoad();
         try {
-            ioClass.runAction(load.share, () -> load.file.loadRange(load.start, load.end));
+            ioClass.callAction(load.share, () -> load.file.loadRange(load.start, load.end));
         } catch (IOException _) {
             // A reader that needs the bytes repeats the load, and reports its failure.
         }

@@ -64,6 +64,11 @@ public abstract class ThreadBudget {
         }
     }
 
+    /** Like {@link #checkCancellation}, for a thread that has been waiting for {@code waitedNanos}. It accounts for no CPU time. */
+    public void checkCancellationInWait(long waitedNanos) {
+        throwIfCancelled();
+    }
+
     /** Reserves a temporary vector or value of {@code byteCount}, which exists {@code copyCount} times while it is built. */
     public static void reserveForVector(long byteCount, int copyCount) {
         ThreadBudget budget = byteCount * copyCount > MAX_UNRESERVED_BYTES ? CURRENT.get() : null;

@@ -13,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
     // The parser, the planner and operators recurse over the plan and its expressions. Untouched stack pages cost
     // nothing.
     private static final long STACK_BYTES = 8 << 20;
+
+    /** Shared work defers a cancellation by CPU time, which does not pass while the thread waits. */
+    private static final long MAX_UNCANCELLABLE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The pool whose slot this thread holds or waits for. */
     private @Nullable SlotPool pool;
@@ -278,6 +282,14 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
             if (currentTask != null) {
                 currentTask.throwIfCancelled();
             }
+        }
+
+        @Override
+        public void checkCancellationInWait(long waitedNanos) {
+            if (waitedNanos >= MAX_UNCANCELLABLE_WAIT_NANOS) {
+                cancellableRunNanos = 0;
+            }
+            throwIfCancelled();
         }
 
         @Override
