@@ -9,4 +9,4 @@
 **Test.** `NameMatchingTest.reloadThatMovesRowsKeepsOnlyTheGrantsOfTheirReaders`.
 
 **A related case.** A table became `UNLOGGED` and was renamed, `RELOAD TABLE` removed its rows and its mapping, and it was published again. It then counted as new, with default privileges and without
-row security. At feature level 4, `BindingRegistry.removedTableIds` keeps its OID, and its return counts as a move. `MovedRightsTest.tableThatReturnsUnderAnotherNameGainsNoReader` shows it.
+row security. At feature level 4, [the catalog keeps its OID](access37-unpublished-rows-return.md), and its return counts as a move. `MovedRightsTest.tableThatReturnsUnderAnotherNameGainsNoReader` shows it.

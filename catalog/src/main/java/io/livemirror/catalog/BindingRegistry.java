@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param releasedNames by the name that a source's table had before a rename, until another table takes it; empty below feature level 2
  * @param replacingOids by table id and source id, the OID of the table that last replaced the source's, or 0 if none fills it
  *     since; empty below feature level 4
- * @param removedTableIds by source id and OID, the mirrored table that an unpublished table filled until RELOAD TABLE removed its rows;
- *     empty below feature level 4
+ * @param publicationHistories by source id; empty below feature level 4
  * @param columnIdentities by table id; empty below feature level 4
  */
 public record BindingRegistry(
@@ -27,7 +26,7 @@ public record BindingRegistry(
         Map<String, Set<String>> droppedTables,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, ReleasedName> releasedNames,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<Integer, Integer>> replacingOids,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<Integer, Integer>> removedTableIds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, PublicationHistory> publicationHistories,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ColumnIdentities> columnIdentities) {
     public static final BindingRegistry EMPTY =
             new BindingRegistry(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
@@ -38,7 +37,7 @@ public record BindingRegistry(
         droppedTables = Map.copyOf(droppedTables);
         releasedNames = Map.copyOf(Objects.requireNonNullElse(releasedNames, Map.of()));
         replacingOids = Map.copyOf(Objects.requireNonNullElse(replacingOids, Map.of()));
-        removedTableIds = Map.copyOf(Objects.requireNonNullElse(removedTableIds, Map.of()));
+        publicationHistories = Map.copyOf(Objects.requireNonNullElse(publicationHistories, Map.of()));
     }
 
     /** Returns the quoted, qualified name by which the registry knows a table. */
@@ -85,18 +84,20 @@ public record BindingRegistry(
         changed.put(tableId, origin);
         changed.remove(tableId, TableOrigin.EMPTY);
         return new BindingRegistry(
-                changed, droppedTables, releasedNames, replacingOids, removedTableIds, columnIdentities);
+                changed, droppedTables, releasedNames, replacingOids, publicationHistories, columnIdentities);
     }
 
     /** Records that the table {@code name} is dropped, or that it is not if {@code excludedColumnNames} is null. */
     public BindingRegistry withDroppedTable(String name, @Nullable Set<String> excludedColumnNames) {
         Map<String, Set<String>> changed = new HashMap<>(droppedTables);
         changed.compute(name, (_, _) -> excludedColumnNames);
-        return new BindingRegistry(origins, changed, releasedNames, replacingOids, removedTableIds, columnIdentities);
+        return new BindingRegistry(
+                origins, changed, releasedNames, replacingOids, publicationHistories, columnIdentities);
     }
 
     public BindingRegistry withReleasedNames(Map<String, ReleasedName> names) {
-        return new BindingRegistry(origins, droppedTables, names, replacingOids, removedTableIds, columnIdentities);
+        return new BindingRegistry(
+                origins, droppedTables, names, replacingOids, publicationHistories, columnIdentities);
     }
 
     /** Returns a value that changes whenever a source replaces the table that fills {@code tableId}. */
@@ -109,18 +110,17 @@ public record BindingRegistry(
         oidsBySourceId.put(sourceId, oid);
         Map<Integer, Map<Integer, Integer>> changed = new HashMap<>(replacingOids);
         changed.put(tableId, Map.copyOf(oidsBySourceId));
-        return new BindingRegistry(origins, droppedTables, releasedNames, changed, removedTableIds, columnIdentities);
+        return new BindingRegistry(
+                origins, droppedTables, releasedNames, changed, publicationHistories, columnIdentities);
     }
 
-    /** Returns the entry of {@link #removedTableIds}, or 0. */
-    public int findRemovedTableId(int sourceId, int oid) {
-        return removedTableIds.getOrDefault(sourceId, Map.of()).getOrDefault(oid, 0);
-    }
-
-    /** Replaces the entries of {@link #removedTableIds} for {@code sourceId}. */
-    public BindingRegistry withRemovedTables(int sourceId, Map<Integer, Integer> tableIdsByOid) {
-        Map<Integer, Map<Integer, Integer>> changed = new HashMap<>(removedTableIds);
-        changed.compute(sourceId, (_, _) -> tableIdsByOid.isEmpty() ? null : Map.copyOf(tableIdsByOid));
+    /** Removes the history of {@code sourceId} if {@code history} is null. */
+    public BindingRegistry withPublicationHistory(int sourceId, @Nullable PublicationHistory history) {
+        if (Objects.equals(history, publicationHistories.get(sourceId))) {
+            return this;
+        }
+        Map<Integer, PublicationHistory> changed = new HashMap<>(publicationHistories);
+        changed.compute(sourceId, (_, _) -> history);
         return new BindingRegistry(origins, droppedTables, releasedNames, replacingOids, changed, columnIdentities);
     }
 
@@ -135,7 +135,7 @@ public record BindingRegistry(
         Map<Integer, ColumnIdentities> changed = new HashMap<>(columnIdentities);
         changed.put(tableId, identities);
         changed.remove(tableId, ColumnIdentities.UNCHANGED);
-        return new BindingRegistry(origins, droppedTables, releasedNames, replacingOids, removedTableIds, changed);
+        return new BindingRegistry(origins, droppedTables, releasedNames, replacingOids, publicationHistories, changed);
     }
 
     BindingRegistry withoutReplacements(int tableId) {
@@ -143,7 +143,7 @@ public record BindingRegistry(
         return (changed.remove(tableId) == null
                         ? this
                         : new BindingRegistry(
-                                origins, droppedTables, releasedNames, changed, removedTableIds, columnIdentities))
+                                origins, droppedTables, releasedNames, changed, publicationHistories, columnIdentities))
                 .withColumnIdentities(tableId, ColumnIdentities.UNCHANGED);
     }
 

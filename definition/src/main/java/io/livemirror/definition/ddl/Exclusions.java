@@ -19,6 +19,14 @@ final class Exclusions {
     /** Follows a statement that removed the objects {@code objectIds} of {@code before}. */
     static void recordDrops(Catalog before, CatalogEditor editor, Set<Integer> objectIds) {
         Catalog after = editor.getCatalog();
+        before.bindings()
+                .publicationHistories()
+                .forEach((sourceId, history) -> editor.setBindings(editor.getBindings()
+                        .withPublicationHistory(
+                                sourceId,
+                                after.sources().containsKey(sourceId)
+                                        ? history.withCurrentRestrictions(before)
+                                        : null)));
         before.bindings().origins().forEach((tableId, stored) -> {
             TableOrigin.Builder origin = new TableOrigin.Builder(stored, after);
             if (!objectIds.contains(tableId)) {

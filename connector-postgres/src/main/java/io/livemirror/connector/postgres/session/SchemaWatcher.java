@@ -186,7 +186,8 @@ final class SchemaWatcher {
                         .filter(table -> !oids.contains(table.oid()))
                         .toList(),
                 whole.defaultsByOid(),
-                whole.version());
+                whole.version(),
+                whole.databaseOids());
         if (!tables.canRetainTables(part, whole, measureMembers(part))) {
             return false;
         }
@@ -318,7 +319,8 @@ final class SchemaWatcher {
                 current.tables().stream().map(marker).toList(),
                 current.partitions().stream().map(marker).toList(),
                 current.defaultsByOid(),
-                current.version());
+                current.version(),
+                current.databaseOids());
         applyReading(new Reading(Objects.requireNonNull(applied).number, part, true), false);
     }
 

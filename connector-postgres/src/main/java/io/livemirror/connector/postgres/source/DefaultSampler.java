@@ -39,7 +39,12 @@ public final class DefaultSampler {
                 }
             }
         }
-        return new Publication(publication.tables(), publication.partitions(), defaultsByOid, publication.version());
+        return new Publication(
+                publication.tables(),
+                publication.partitions(),
+                defaultsByOid,
+                publication.version(),
+                publication.databaseOids());
     }
 
     /** Returns false too if the table has no row from before the column's last DDL, is locked, was altered again or cannot be read. */

@@ -28,12 +28,14 @@ import org.jspecify.annotations.Nullable;
  * @param tables each with its partitions or inheritance children
  * @param partitions the partitions of those tables that the stream names
  * @param defaultsByOid by table OID and column number
+ * @param databaseOids those of all the database's tables, published or not, or null if only some relations were read
  */
 public record Publication(
         List<PublishedTable> tables,
         List<PublishedTable> partitions,
         Map<Integer, Map<Integer, ColumnDefault>> defaultsByOid,
-        CatalogVersion version)
+        CatalogVersion version,
+        @Nullable Set<Integer> databaseOids)
         implements PublishedTables {
     /**
      * The view pg_publication_tables and pg_partition_tree lock each table, so they would wait for a long ALTER TABLE, and
@@ -261,7 +263,11 @@ public record Publication(
                 name);
         HierarchyReader hierarchies = new HierarchyReader(connection, oids, name, relations);
         return new Publication(
-                roots.stream().map(hierarchies::addMembers).toList(), partitions, defaultsByOid, version);
+                roots.stream().map(hierarchies::addMembers).toList(),
+                partitions,
+                defaultsByOid,
+                version,
+                oids.length == 0 ? UnpublishedTables.readDatabaseOids(connection) : null);
     }
 
     /** Reads the tables only if the source's catalog has changed since {@code previous}. */
@@ -279,7 +285,13 @@ public record Publication(
             version = current.version;
         }
         // The same lists compare in constant time.
-        return new Publication(previous.tables, previous.partitions, previous.defaultsByOid, version);
+        return new Publication(
+                previous.tables, previous.partitions, previous.defaultsByOid, version, previous.databaseOids);
+    }
+
+    @Override
+    public @Nullable Set<Integer> findDatabaseOids() {
+        return databaseOids;
     }
 
     @Override

@@ -26,6 +26,11 @@ public final class UnpublishedTables {
         return queryNames(connection, published, QUERY);
     }
 
+    /** Returns the OIDs of the published tables too. */
+    static Set<Integer> readDatabaseOids(SourceConnection connection) throws SQLException {
+        return Set.copyOf(connection.queryRows(QUERY, row -> (int) row.getLong(1)));
+    }
+
     /** Returns those among {@code names}. */
     public static Set<String> readNames(SourceConnection connection, List<PublishedTable> published, Set<String> names)
             throws SQLException {

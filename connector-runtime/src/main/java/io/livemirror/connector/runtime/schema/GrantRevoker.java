@@ -5,6 +5,7 @@ import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.Grant;
 import io.livemirror.catalog.Namespace;
+import io.livemirror.catalog.RemovedTable.Restrictions;
 import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.catalog.RoleRights;
 import io.livemirror.core.schema.ColumnSchema;
@@ -28,9 +29,38 @@ final class GrantRevoker {
 
     /** Handles rows that move from the mirrored table {@code fromId} to {@code toId}. {@code base} precedes all moves of the edit. */
     static void restrictTable(CatalogEditor editor, Catalog base, int sourceId, int fromId, int toId) {
-        boolean isStaged = base.features().hasLevel4()
-                && Objects.requireNonNull(base.sources().get(sourceId)).staged();
-        restrictRelations(editor, base, isStaged ? sourceId : 0, fromId, toId, Set.of(toId), _ -> true);
+        restrictRelations(editor, base, findStagedId(base, sourceId), fromId, toId, Set.of(toId), _ -> true);
+    }
+
+    /** Handles rows with {@code restrictions} that return to the publication, and fill {@code toId}. */
+    static void restrictTable(CatalogEditor editor, int sourceId, Restrictions restrictions, int toId) {
+        restrictRoles(editor, sourceId, toId, role -> !restrictions.readerIds().contains(role.id()));
+    }
+
+    /** Like the other overload, for a member with {@code restrictions} that returns to the publication. */
+    static void restrictParent(CatalogEditor editor, int sourceId, Restrictions restrictions, int parentId) {
+        if (!editor.getCatalog().getAccess().getRowSecurity(parentId).isEnabled()) {
+            restrictRoles(
+                    editor,
+                    sourceId,
+                    parentId,
+                    role -> restrictions.hasRowSecurity()
+                            || (restrictions.revokedRoleIds().contains(role.id()) && hasTableGrant(role, parentId)));
+        }
+    }
+
+    private static void restrictRoles(
+            CatalogEditor editor, int sourceId, int tableId, Predicate<RoleDefinition> isAffected) {
+        Catalog catalog = editor.getCatalog();
+        restrictRelations(editor, catalog, findStagedId(catalog, sourceId), 0, tableId, Set.of(tableId), isAffected);
+    }
+
+    private static int findStagedId(Catalog catalog, int sourceId) {
+        return catalog.features().hasLevel4()
+                        && Objects.requireNonNull(catalog.sources().get(sourceId))
+                                .staged()
+                ? sourceId
+                : 0;
     }
 
     /**

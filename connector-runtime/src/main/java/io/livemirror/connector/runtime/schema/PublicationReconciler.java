@@ -17,6 +17,7 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.definition.ddl.SourceStatements;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -95,6 +96,7 @@ public final class PublicationReconciler {
     private final Input input;
     private final CatalogEditor editor;
     private final Catalog base;
+    private final RemovedTables removedTables;
     private final boolean hasSameSources;
     private final Set<String> workTableNames;
     private final Map<Integer, TableMapping> mappingsByOid = new HashMap<>();
@@ -106,8 +108,9 @@ public final class PublicationReconciler {
 
     private final Map<String, Result> results = new TreeMap<>();
 
-    private PublicationReconciler(Input input, CatalogEditor editor) {
+    private PublicationReconciler(Input input, CatalogEditor editor, RemovedTables removedTables) {
         this.input = input;
+        this.removedTables = removedTables;
         this.editor = editor;
         base = editor.getCatalog();
         workTableNames = input.publication.listWorkTableNames();
@@ -122,8 +125,9 @@ public final class PublicationReconciler {
     public static Map<String, Result> reconcileTables(Input input, CatalogEditor editor) {
         PushedBindings.recordBindings(input, editor);
         removeStagedNamesakes(input, editor);
-        UnmirroredTables.extendExclusions(input, editor);
-        return new PublicationReconciler(input, editor).reconcile();
+        RemovedTables removedTables = new RemovedTables(input, editor.getCatalog());
+        UnmirroredTables.extendExclusions(input, editor, removedTables);
+        return new PublicationReconciler(input, editor, removedTables).reconcile();
     }
 
     /** A table that only staged sources have must not keep an active source's table from its new name. They load that one instead. */
@@ -188,7 +192,7 @@ public final class PublicationReconciler {
         tables.forEach(this::claimPreviousTable);
         tables.stream().filter(table -> !tableIdsByOid.containsKey(table.oid())).forEach(this::claimByFormerName);
         for (PublishedTable table : tables) {
-            int previousId = findFormerTableId(table);
+            int previousId = getPreviousTableId(table);
             int tableId = tableIdsByOid.getOrDefault(table.oid(), previousId);
             if ((!isRenamed(table) && previousId == 0) || tableId == previousId || wasUnmirrorable(table)) {
                 continue;
@@ -201,9 +205,17 @@ public final class PublicationReconciler {
             }
         }
         tables.forEach(this::restrictParent);
+        tables.stream()
+                .filter(table -> removedTables.isReturning(table) && tableIdsByOid.containsKey(table.oid()))
+                .forEach(table -> moveExclusions(table, Objects.requireNonNull(tableIdsByOid.get(table.oid()))));
         // Renames come first, because they free names.
         tables.sort(Comparator.comparing(table -> !tableIdsByOid.containsKey(table.oid())));
         tables.forEach(table -> results.put(table.formatName(), reconcileTable(table)));
+        results.values().stream()
+                .map(Result::mapping)
+                .filter(mapping -> mapping.tableId() != 0)
+                .forEach(mapping -> removedTables.restrictGrants(
+                        editor, mapping, !listPeerNames(mapping.tableId()).isEmpty()));
         input.mappings.forEach((name, mapping) -> {
             if (!results.containsKey(name) && !isExcluded(name)) {
                 handleUnpublished(name, mapping);
@@ -211,9 +223,9 @@ public final class PublicationReconciler {
         });
         releaseOtherTables();
         ExchangedTables.followExchanges(input, editor, results);
-        UnmirroredTables.restrictReplacements(input, base, editor, results);
+        UnmirroredTables.restrictReplacements(input, base, editor, results, removedTables);
         recordReplacements();
-        recordRemovedTables();
+        removedTables.updateHistory(editor, results.values());
         LabelLineage.updateWritableTables(input, base, editor);
         return results;
     }
@@ -258,37 +270,6 @@ public final class PublicationReconciler {
                         editor.getBindings().withReplacement(tableId, input.sourceId, table == null ? 0 : table.oid()));
             }
         }
-    }
-
-    /** A table that is published again under another name must not count as new. Only a table with files can return with its OID. */
-    private void recordRemovedTables() {
-        Map<Integer, Integer> stored = base.bindings().removedTableIds().getOrDefault(input.sourceId, Map.of());
-        Map<Integer, Integer> tableIds = new HashMap<>(stored);
-        input.mappings.values().stream()
-                .filter(mapping -> mapping.tableId() != 0
-                        && !mapping.hasDiscardedOid()
-                        && mapping.source().hasFileNodes())
-                .filter(mapping -> isUnpublished(mapping)
-                        && !results.containsKey(mapping.source().formatName()))
-                .forEach(mapping -> tableIds.put(mapping.source().oid(), mapping.tableId()));
-        results.values().stream()
-                .filter(result -> result.mapping.tableId() != 0)
-                .forEach(result -> tableIds.remove(result.mapping.source().oid()));
-        tableIds.values().removeIf(tableId -> TableReplacement.findCurrentId(base, tableId) == 0);
-        if (base.features().hasLevel4() && !tableIds.equals(stored)) {
-            editor.setBindings(editor.getBindings().withRemovedTables(input.sourceId, tableIds));
-        }
-    }
-
-    /** Returns the mirrored table that had the rows of {@code table} last, even if they were removed since, or 0. */
-    private int findFormerTableId(PublishedTable table) {
-        int previousId = getPreviousTableId(table);
-        return previousId != 0 ? previousId : findRemovedTableId(table);
-    }
-
-    private int findRemovedTableId(PublishedTable table) {
-        int tableId = base.bindings().findRemovedTableId(input.sourceId, table.oid());
-        return tableId == 0 ? 0 : TableReplacement.findCurrentId(base, tableId);
     }
 
     /** Handles the mirrored tables that have become members of {@code parent}, if that is mirrored already. */
@@ -497,9 +478,11 @@ public final class PublicationReconciler {
     /** A table that an operator has dropped stays dropped under a new name too, and so do its detached partitions. */
     private boolean isDropped(PublishedTable table, @Nullable TableMapping previous) {
         Map<String, Set<String>> dropped = base.bindings().droppedTables();
-        Set<String> formerExclusions = previous == null || succeedsMirroredTable(table)
-                ? null
-                : dropped.get(previous.source().formatName());
+        String formerName = previous == null
+                ? removedTables.findOmittedName(table)
+                : previous.source().formatName();
+        Set<String> formerExclusions =
+                formerName == null || succeedsMirroredTable(table) ? null : dropped.get(formerName);
         if (previous != null
                 && previous.tableId() != 0
                 && !base.tables().containsKey(previous.tableId())
@@ -550,14 +533,11 @@ public final class PublicationReconciler {
         origin.excludedColumnNames.addAll(excludedNames);
         editor.putOrigin(tableId, origin.build());
         // Default rights must not reach the rows that another mirrored table has had.
-        if (findRemovedTableId(table) != 0) {
-            GrantRevoker.restrictTable(editor, base, input.sourceId, findRemovedTableId(table), tableId);
-        }
         input.mappings.values().stream()
                 .filter(mapping -> mapping.tableId() != 0
                         && (mapping.source().oid() == table.oid()
                                 || isMember(table, Stream.of(mapping.source()))
-                                || isMember(mapping.source(), Stream.of(table))))
+                                || gainsMember(table, mapping.source())))
                 .forEach(mapping -> {
                     GrantRevoker.restrictTable(editor, base, input.sourceId, findCurrentTableId(mapping), tableId);
                     if (!base.schemaNames().contains(table.schemaName())) {
@@ -580,13 +560,13 @@ public final class PublicationReconciler {
     /** A new mirrored table omits the columns that an operator has dropped from the tables which had or have its rows. */
     private Set<String> listExcludedNames(PublishedTable table, @Nullable TableMapping previous) {
         List<TableMapping> predecessors = new ArrayList<>(input.mappings.values().stream()
-                .filter(parent -> isMember(table, Stream.of(parent.source())))
+                .filter(mapping -> isMember(table, Stream.of(mapping.source()))
+                        || (previous == null && gainsMember(table, mapping.source())))
                 .toList());
         input.publication.tables().stream()
                 .filter(parent -> isMember(table, Stream.of(parent)) && mappingsByOid.containsKey(parent.oid()))
                 .forEach(parent -> predecessors.add(mappingsByOid.get(parent.oid())));
-        Set<String> names = new HashSet<>(
-                base.bindings().getOrigin(findRemovedTableId(table)).excludedColumnNames());
+        Set<String> names = new HashSet<>(removedTables.listExcludedNames(table));
         if (previous != null) {
             predecessors.add(previous);
             table.columns().stream()
@@ -682,7 +662,7 @@ public final class PublicationReconciler {
                 .toList();
     }
 
-    private static boolean isUnpublished(TableMapping mapping) {
+    static boolean isUnpublished(TableMapping mapping) {
         return UNPUBLISHED.equals(mapping.problem()) || ATTACHED.equals(mapping.problem());
     }
 
@@ -695,6 +675,13 @@ public final class PublicationReconciler {
 
     private boolean isStaged() {
         return Objects.requireNonNull(base.sources().get(input.sourceId)).staged();
+    }
+
+    /** Returns whether {@code parent} has {@code table} or one of its members as a member. */
+    private static boolean gainsMember(PublishedTable parent, PublishedTable table) {
+        return parent.isParent()
+                && Arrays.stream(table.listRelationOids())
+                        .anyMatch(parent.hierarchy().members()::containsKey);
     }
 
     private static boolean isMember(PublishedTable table, Stream<PublishedTable> parents) {

@@ -19,7 +19,7 @@ final class UnmirroredTables {
     private UnmirroredTables() {}
 
     /** Adds the new names of renamed tables and detached partitions to {@code excluded_tables}. A former name stays, for its next table. */
-    static void extendExclusions(Input input, CatalogEditor editor) {
+    static void extendExclusions(Input input, CatalogEditor editor, RemovedTables removedTables) {
         Catalog catalog = editor.getCatalog();
         SourceDefinition source = catalog.sources().get(input.sourceId());
         SourceOrigin origin = source == null ? null : source.origin();
@@ -38,6 +38,14 @@ final class UnmirroredTables {
                             ? !replacesMirroredTable(input, catalog, name, table)
                             : former.isPartitioned() && hasMember(former, table) && !fillsMirroredTable(input, table))
                     .forEach(table -> names.add(table.formatName()));
+        }
+        for (PublishedTable table : input.publication().tables()) {
+            String name = removedTables.findOmittedName(table);
+            if (name != null
+                    && origin.excludedTables().contains(name)
+                    && !replacesMirroredTable(input, catalog, name, table)) {
+                names.add(table.formatName());
+            }
         }
         if (!names.equals(origin.excludedTables())) {
             editor.putSource(source.withOrigin(origin.withExcludedTables(names)));
@@ -67,10 +75,11 @@ final class UnmirroredTables {
     }
 
     /**
-     * Ends the grants on each table that an unmirrored one has replaced which is no copy of it, because it is older. A newer one is a
-     * rebuild, and keeps them. {@code results} are those of the edit since {@code base}.
+     * Ends the grants on each table that an unmirrored one has replaced which is no copy of it, because it is older than that
+     * table or than the source. A newer one is a rebuild, and keeps them. {@code results} are those of the edit since {@code base}.
      */
-    static void restrictReplacements(Input input, Catalog base, CatalogEditor editor, Map<String, Result> results) {
+    static void restrictReplacements(
+            Input input, Catalog base, CatalogEditor editor, Map<String, Result> results, RemovedTables removedTables) {
         SourceDefinition source = base.sources().get(input.sourceId());
         // The other connectors number the tables as they find them.
         if (source == null
@@ -94,8 +103,9 @@ final class UnmirroredTables {
                             && (mapping.source().formatName().equals(table.formatName())
                                     || (released != null && mapping.tableId() == released.tableId())))
                     .map(TableMapping::source)
-                    .anyMatch(replaced ->
-                            Integer.compareUnsigned(table.oid(), replaced.oid()) < 0 && !hasMember(replaced, table))) {
+                    .anyMatch(replaced -> (Integer.compareUnsigned(table.oid(), replaced.oid()) < 0
+                                    || (removedTables.isInitialTable(table) && !hasMember(table, replaced)))
+                            && !hasMember(replaced, table))) {
                 GrantRevoker.restrictTable(editor, editor.getCatalog(), input.sourceId(), 0, tableId);
             }
         }

@@ -33,6 +33,11 @@ public interface PublishedTables {
         return Set.of();
     }
 
+    /** Returns the OIDs of all the database's tables, published or not, or null if they are unknown or do not outlast a table's removal. */
+    default @Nullable Set<Integer> findDatabaseOids() {
+        return null;
+    }
+
     default boolean hasSameTables(PublishedTables other) {
         return tables().equals(other.tables()) && partitions().equals(other.partitions());
     }
