@@ -60,7 +60,7 @@ def print_summary(history):
         print(f"{event_type} by SQLSTATE:", dict(Counter(event["sqlstate"] for event in history.events[event_type])))
     if history.named_snapshots:
         print("named snapshots:", dict(Counter(event["state"] for event in history.events["named_snapshot"])))
-    for repair in history.events["new_snapshot"]:
+    for repair in (event for event in history.events["new_snapshot"] if event["errors"]):
         print("Kafka sources that needed a new snapshot:", repair["errors"])
     print("errors:", dict(Counter(query["sqlstate"] for query in history.events["query"] if query["sqlstate"])))
     cursors = [query for query in history.answers if query["transaction"] and query["name"] == "account_export"]

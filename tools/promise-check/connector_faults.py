@@ -5,6 +5,9 @@ from contextlib import nullcontext
 from event_log import get_time
 from local_cluster import wait_until
 
+# A transaction that a fault interrupts has no earlier record than this.
+TRANSACTION_MARGIN_MICROSECONDS = 30_000_000
+
 
 class ConnectorFaults:
     def restart_local_leader(self, source):
@@ -25,18 +28,20 @@ class ConnectorFaults:
 
     def kill_debezium(self):
         """Debezium repeats the records since its last stored offset, while a source's connector restarts."""
+        kill_time = get_time()
         self.kafka.kill_process("debezium")
         with self.restart_local_leader(self.random.choice(self.options.kafka_source_names)):
             self.kafka.start_debezium()
-        self.repair_kafka_sources()
+        self.repair_kafka_sources(kill_time)
 
     def kill_broker(self):
+        kill_time = get_time()
         self.kafka.kill_process("broker")
         self.kafka.start_broker()
-        self.repair_kafka_sources()
+        self.repair_kafka_sources(kill_time)
 
-    def repair_kafka_sources(self):
-        """Follows docs/kafka.md if Debezium has skipped part of a transaction at its restart."""
+    def repair_kafka_sources(self, kill_time):
+        """Follows docs/kafka.md if a source asks for a new snapshot, and records whether the topics justify that."""
         errors, start_time = {}, get_time()
 
         def is_decided():
@@ -46,7 +51,11 @@ class ConnectorFaults:
             return all(source in errors or is_current == "t" for source, _, is_current in rows)
 
         wait_until(is_decided, "progress or error of each Kafka source", self.options.recovery_timeout, 0.5)
-        if errors:
-            self.events.append_event("new_snapshot", errors=errors)
-            for source in errors:
-                self.kafka.take_new_snapshot(source)
+        damaged_sources = [
+            source
+            for source, error in errors.items()
+            if self.kafka.has_damaged_transaction(source, error, kill_time - TRANSACTION_MARGIN_MICROSECONDS)
+        ]
+        self.events.append_event("new_snapshot", errors=errors, damaged_sources=damaged_sources)
+        for source in errors:
+            self.kafka.take_new_snapshot(source)

@@ -7,6 +7,7 @@ import urllib.request
 from pathlib import Path
 
 from database_writer import HEARTBEAT_TABLE_SQL
+from debezium_transaction import is_intact
 from local_cluster import is_listening, wait_until
 
 KAFKA_PORT_OFFSET = 76
@@ -105,17 +106,30 @@ class KafkaServers:
         file_names = [f"{name}.properties" for name in ["worker", *self.connector_settings]]
         self.start_process("debezium", "org.apache.kafka.connect.cli.ConnectStandalone", *file_names)
 
-    def send_request(self, method, path):
-        request = urllib.request.Request(f"{self.connect_url}/connectors/{path}", method=method)
+    def send_request(self, method, path, body=None):
+        data, headers = body and json.dumps(body).encode(), {"Content-Type": "application/json"}
+        request = urllib.request.Request(f"{self.connect_url}/connectors/{path}", data, headers, method=method)
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=90) as response:
             return json.loads(response.read() or "null")
 
+    def has_damaged_transaction(self, source, error, start_time):
+        """Returns whether error names an interrupted transaction, and the records since start_time confirm that."""
+        match = re.search("restarted inside transaction ([^,]+),", error)
+        if not match:
+            return False
+        command = [self.installation / "bin/run-class", Path(__file__).with_name("ReadRecords.java")]
+        command += [f"{self.host}:{self.port}", source, str(start_time // 1000), match[1]]
+        lines = subprocess.run(command, check=True, capture_output=True).stdout.splitlines()
+        return bool(lines) and not is_intact(map(json.loads, lines), match[1])
+
     def take_new_snapshot(self, source):
-        """Without its offsets and its slot, Debezium takes a snapshot in its default mode."""
+        """Follows the manual. The worker's next start reads MySQL's former snapshot.mode from the connector's file."""
         self.send_request("PUT", f"{source}/stop")
         wait_until(lambda: not self.send_request("GET", f"{source}/status")["tasks"], "stop of Debezium's task")
-        self.send_request("DELETE", f"{source}/offsets")
-        if "mysql" not in source:
+        if "mysql" in source:
+            self.send_request("PATCH", f"{source}/config", {"snapshot.mode": "always"})
+        else:
+            self.send_request("DELETE", f"{source}/offsets")
             with self.database_servers[source].open_connection() as connection:
                 slot_sql = "FROM pg_replication_slots WHERE slot_name = 'debezium' AND NOT active"
                 wait_until(lambda: connection.fetch_rows(f"SELECT pg_drop_replication_slot(slot_name) {slot_sql}"), "drop of the slot")

@@ -167,6 +167,12 @@ FEATURE_MUTATIONS = {
         ]
     ],
 }
+NEW_SNAPSHOT_MUTATION = (
+    "a new snapshot without damage",
+    promises.check_new_snapshots,
+    select_events("new_snapshot"),
+    lambda e: {"errors": {"kafka_postgres_01": "restarted inside transaction 1,"}, "damaged_sources": []},
+)
 FEATURE_COVERAGE_MUTATION = (
     "a feature that no query used",
     feature_promises.check_feature_coverage,
@@ -190,6 +196,7 @@ def create_replacements(events):
     mutations += [mutation for feature in events[0]["features"] for mutation in FEATURE_MUTATIONS[feature]]
     mutations += [FEATURE_COVERAGE_MUTATION]
     mutations += [SLOW_DISK_MUTATION] * any(event["type"] == "slow_disk" for event in events)
+    mutations += [NEW_SNAPSHOT_MUTATION] * any(event["type"] == "new_snapshot" for event in events)
     for description, check, is_selected, get_fields in mutations:
         index = next((index for index in reversed(range(len(events))) if is_selected(events[index])), None)
         if index is None:

@@ -279,6 +279,13 @@ def check_errors(history):
             yield event, event["sqlstate"] not in get_allowed_sqlstates(history, event) and "unexpected error"
 
 
+def check_new_snapshots(history):
+    """A Kafka source asks for a new snapshot only if a restart of Debezium has damaged a transaction."""
+    for event in history.events["new_snapshot"]:
+        has_intact_source = event["errors"].keys() - set(event["damaged_sources"])
+        yield event, bool(has_intact_source) and "no damaged transaction justifies the new snapshot"
+
+
 def check_memory_bound(history):
     """A node's anonymous memory stays within --memory."""
     for event in history.events["memory"]:
@@ -358,6 +365,7 @@ CHECKS = [
     check_feature_coverage,
     check_slow_disk,
     check_errors,
+    check_new_snapshots,
     check_memory_bound,
     check_healthy_lag,
     check_storage_coverage,
