@@ -77,10 +77,11 @@ def main() -> tuple[bool, str]:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--round-count", type=int, default=8)
     parser.add_argument("--control", action="store_true", help="do not pause the WAL sender")
+    parser.add_argument("--postgres-version", choices=("15", "18"), default="18")
     arguments = parser.parse_args()
     generator = random.Random(arguments.seed)
     tables = [Table(f"t{index}", generator) for index in range(TABLE_COUNT)]
-    with create_postgres_context() as context:
+    with create_postgres_context(arguments.postgres_version) as context:
         context.mirror_database(*(table.format_setup() for table in tables))
         for round_index in range(arguments.round_count):
             sender_pid = int(context.execute_sql("SELECT active_pid FROM pg_replication_slots WHERE NOT temporary")[0][0] or "")
