@@ -43,6 +43,7 @@ public final class DirectoryObjectStore implements ObjectStore {
     /** Each waiting deletion holds a file descriptor. */
     private static final PacedCloser DELETED_FILE_CLOSER = new PacedCloser("file-deletion", 512);
 
+    private final Disk disk;
     private final Path root;
     private final Path uploadDirectory;
 
@@ -52,14 +53,14 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     /** Opens a cluster's store, and makes all files in it private. */
     public DirectoryObjectStore(Path root) throws IOException {
-        this(root, true);
+        this(root, true, Disk.LOCAL);
     }
 
-    private DirectoryObjectStore(Path root, boolean restrictsAccess) throws IOException {
-
+    DirectoryObjectStore(Path root, boolean restrictsAccess, Disk disk) throws IOException {
+        this.disk = disk;
         this.root = root.toAbsolutePath().normalize();
         this.uploadDirectory = this.root.resolve(UPLOAD_DIRECTORY_NAME);
-        createDirectories(uploadDirectory);
+        disk.createDirectories(uploadDirectory);
         if (restrictsAccess) {
             PrivateFiles.restrictAccess(this.root);
         }
@@ -69,7 +70,7 @@ public final class DirectoryObjectStore implements ObjectStore {
 
     /** Opens a directory that may hold other programs' files, and changes no permission. */
     public static DirectoryObjectStore openSharedDirectory(Path root) throws IOException {
-        return new DirectoryObjectStore(root, false);
+        return new DirectoryObjectStore(root, false, Disk.LOCAL);
     }
 
     @Override
@@ -107,6 +108,7 @@ public final class DirectoryObjectStore implements ObjectStore {
             publish(key, content, (upload, target) -> linkUpload(upload, target));
             return true;
         } catch (FileAlreadyExistsException e) {
+            syncIfUnconfirmed(resolveKey(key));
             return false;
         }
     }
@@ -114,7 +116,10 @@ public final class DirectoryObjectStore implements ObjectStore {
     @Override
     public byte[] get(String key) throws IOException {
         try {
-            return Files.readAllBytes(resolveKey(key));
+            Path path = resolveKey(key);
+            byte[] content = Files.readAllBytes(path);
+            syncIfUnconfirmed(path);
+            return content;
         } catch (NoSuchFileException e) {
             checkMounted();
             throw new NoSuchFileException(key);
@@ -210,9 +215,27 @@ public final class DirectoryObjectStore implements ObjectStore {
         try {
             Files.createLink(target, upload);
         } catch (FileAlreadyExistsException e) {
-            if ((int) Files.getAttribute(upload, "unix:nlink") < 2) {
+            if (!hasSecondLink(upload)) {
                 throw e;
             }
+        }
+    }
+
+    /**
+     * An object is visible before its directory is synced, and a caller may act on it. A conditional put keeps the link of its upload until
+     * that sync has succeeded, so an object with one link is durable.
+     */
+    private void syncIfUnconfirmed(Path object) throws IOException {
+        if (hasSecondLink(object)) {
+            disk.syncDirectory(Objects.requireNonNull(object.getParent()));
+        }
+    }
+
+    private static boolean hasSecondLink(Path file) throws IOException {
+        try {
+            return (int) Files.getAttribute(file, "unix:nlink") > 1;
+        } catch (NoSuchFileException _) {
+            return false;
         }
     }
 
@@ -228,21 +251,25 @@ public final class DirectoryObjectStore implements ObjectStore {
         Path target = resolveKey(key);
         checkMounted();
         Path upload = uploadDirectory.resolve(UUID.randomUUID().toString());
+        boolean isDurable = false;
         try (var _ = runningUploads.startUpload();
-                DiskFile file = Disk.LOCAL.openFile(upload)) {
+                DiskFile file = disk.openFile(upload)) {
             file.writePaced(0, content);
             publishFile(target, upload, publication);
+            isDurable = true;
         } finally {
-            Files.deleteIfExists(upload);
+            if (isDurable || !hasSecondLink(upload)) {
+                Files.deleteIfExists(upload);
+            }
         }
     }
 
     private void publishFile(Path target, Path upload, Publication publication) throws IOException {
         Path directory = Objects.requireNonNull(target.getParent());
         checkMounted();
-        createDirectories(directory);
+        disk.createDirectories(directory);
         publication.publish(upload, target);
-        syncDirectory(directory);
+        disk.syncDirectory(directory);
         checkMounted();
     }
 
@@ -252,23 +279,6 @@ public final class DirectoryObjectStore implements ObjectStore {
         if (required != null && !Files.exists(required)) {
             throw new IOException(
                     "%s is missing, so the cluster's object_store is not mounted there".formatted(required));
-        }
-    }
-
-    /** Creates each missing directory and syncs its parent, so that a power loss cannot unlink it. */
-    private static void createDirectories(Path directory) throws IOException {
-        if (Files.isDirectory(directory)) {
-            return;
-        }
-        Path parent = Objects.requireNonNull(directory.getParent());
-        createDirectories(parent);
-        Files.createDirectories(directory);
-        syncDirectory(parent);
-    }
-
-    private static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, READ)) {
-            channel.force(true);
         }
     }
 

@@ -3,18 +3,26 @@ package io.livemirror.objectstore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.IoClass;
 import io.livemirror.core.io.ReadableFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryObjectStoreTest {
     @TempDir
@@ -65,6 +73,41 @@ class DirectoryObjectStoreTest {
         assertThatThrownBy(() -> mounted.get("sources/1/a")).hasMessageContaining("not mounted");
         assertThatThrownBy(() -> mounted.list("holds/")).hasMessageContaining("not mounted");
         assertThat(mountPoint.list("")).isEmpty();
+    }
+
+    /** The writer's sync fails, so the object is in the state that a reader also finds before that sync. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void objectIsSyncedBeforeAnotherCallerLearnsOfIt(boolean isRead) throws IOException {
+        Path directory = Files.createDirectory(root.resolve("catalog"));
+        AtomicBoolean failsSync = new AtomicBoolean();
+        List<Object> syncedDirectories = new ArrayList<>();
+        Disk disk = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("syncDirectory")) {
+                        if (failsSync.get()) {
+                            throw new IOException("Input/output error");
+                        }
+                        syncedDirectories.add(arguments[0]);
+                    }
+                    return method.invoke(Disk.LOCAL, arguments);
+                });
+        ObjectStore store = new DirectoryObjectStore(root, true, disk);
+        MemorySegment content = MemorySegment.ofArray(new byte[] {1});
+        assertThat(store.putIfAbsent("catalog/1", content)).isTrue();
+        IoClass.Action<IOException> access = isRead
+                ? () -> assertThat(store.get("catalog/2")).containsExactly(1)
+                : () -> assertThat(store.putIfAbsent("catalog/2", content)).isFalse();
+
+        failsSync.set(true);
+        assertThatThrownBy(() -> store.putIfAbsent("catalog/2", content)).hasMessage("Input/output error");
+        assertThatThrownBy(access::run).hasMessage("Input/output error");
+        assertThat(store.get("catalog/1")).containsExactly(1);
+
+        failsSync.set(false);
+        syncedDirectories.clear();
+        access.run();
+        assertThat(syncedDirectories).containsExactly(directory);
     }
 
     @Test
