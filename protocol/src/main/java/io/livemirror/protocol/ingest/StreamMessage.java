@@ -41,6 +41,7 @@ public sealed interface StreamMessage {
      *
      * @param streamId equals {@code epochId} if the epoch starts a stream
      * @param batchCount how many batches of the stream are saved
+     * @param wallMicros the cluster's clock, which limits the sender's timestamps
      * @param memberIds starts with the leader
      * @param loadedSequences is empty unless the sender is a {@link SenderKind#CHANGE_LOG}
      */

@@ -282,7 +282,7 @@ final class EpochController {
                 getEpoch().batchCount(),
                 progress.sequence(),
                 progress.watermarkMicros(),
-                environment.clock().getWallMicros(),
+                environment.clock().getClusterWallMicros(),
                 RemoteStream.computeWindowBytes(group),
                 memberIds,
                 request.senderKind() == SenderKind.CHANGE_LOG

@@ -63,6 +63,18 @@ class ClusterClockTest {
         assertThat(client.error).hasMessageContaining("more than 5 s ahead");
     }
 
+    /** The sender ends a batch before a timestamp that this clock would refuse, so that the earlier transactions are saved. */
+    @Test
+    void leaderWithAFastClockReportsTheClusterClock() {
+        cluster.getNode(1).wallOffsetMicros = HOUR_MICROS;
+        scheduler.runFor(Scheduler.SECOND);
+
+        SimulatedClient client = openClient();
+
+        assertThat(client.opened.memberIds()).startsWith(1);
+        assertThat(client.opened.wallMicros() - scheduler.getWallMicros()).isBetween(-2_000_000L, 2_000_000L);
+    }
+
     @Test
     void leaderWithAFastClockRefusesItsOwnConnector() {
         cluster.getNode(3).kill();
