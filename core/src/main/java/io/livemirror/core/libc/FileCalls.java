@@ -51,7 +51,7 @@ public final class FileCalls {
     private static final @Nullable MethodHandle PREADV2 = Libc.findLinuxFunction(
             "preadv2", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
 
-    private interface Call {
+    interface Call {
         long invoke() throws Throwable;
     }
 
@@ -147,7 +147,7 @@ public final class FileCalls {
         }
     }
 
-    private static long runCall(Call call) {
+    static long runCall(Call call) {
         try {
             return call.invoke();
         } catch (Error e) {

@@ -1,6 +1,8 @@
 package io.livemirror.log.wal;
 
 import io.livemirror.core.io.Disk;
+import io.livemirror.core.io.IoClass;
+import io.livemirror.core.libc.SystemErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -149,25 +151,24 @@ final class SegmentWriter {
 
     private void writeFrame(ByteBuffer frame, Segment segment) throws IOException {
         WalFormat.sealFrame(frame, segment);
-        while (true) {
-            try {
-                segment.file.write(segment.endOffset, frame.duplicate());
-                break;
-            } catch (IOException e) {
-                waitForSpace(e);
-            }
-        }
-
+        // Writes are synchronous, so repeating a whole frame is safe.
+        runWhenSpaceIsFree(() -> segment.file.write(segment.endOffset, frame.duplicate()));
         segment.endOffset += frame.limit();
     }
 
-    /** Rethrows {@code failure} unless the disk is full. Writes are synchronous, so repeating a whole frame is safe. */
-    private void waitForSpace(IOException failure) throws IOException {
-        if (isStopping || !String.valueOf(failure.getMessage()).contains("No space left on device")) {
-            throw failure;
+    /** Repeats {@code action} for as long as it fails because the disk is full. */
+    private void runWhenSpaceIsFree(IoClass.Action<IOException> action) throws IOException {
+        while (true) {
+            try {
+                action.run();
+                return;
+            } catch (IOException e) {
+                if (isStopping || !SystemErrors.isOutOfSpace(e)) {
+                    throw e;
+                }
+                LockSupport.parkNanos(RETRY_DELAY_NANOS);
+            }
         }
-
-        LockSupport.parkNanos(RETRY_DELAY_NANOS);
     }
 
     /** While senders wait for disk space, no rotation would delete these files. */
@@ -247,7 +248,7 @@ final class SegmentWriter {
 
     private Segment createFile(long generation) throws IOException {
         Path path = directory.resolve("%010d%s".formatted(generation, WalFormat.FILE_SUFFIX));
-        disk.openFile(path).close();
+        runWhenSpaceIsFree(() -> disk.openFile(path).close());
         disk.syncDirectory(directory);
         return new Segment(path, disk.openSynchronousFile(path), 0, 0);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.core.io.Disk;
 import io.livemirror.core.io.DiskFile;
+import io.livemirror.core.libc.SystemErrors;
 import io.livemirror.core.time.Clock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -203,7 +204,24 @@ class WriteAheadLogTest implements WriteAheadLog.Listener {
 
         disk.refusedWriteCount = 1;
         wal.stopWaitingForSpace();
-        assertThatThrownBy(() -> writeEntries(4, 4, 1)).hasMessageContaining("No space left");
+        assertThatThrownBy(() -> writeEntries(4, 4, 1)).hasMessageContaining(disk.refusalMessage);
+    }
+
+    @Test
+    void repeatsAWriteThatExceedsTheQuota() throws IOException {
+        disk.refusalMessage = SystemErrors.listOutOfSpaceMessages().getLast();
+        disk.refusedWriteCount = 1;
+        writeEntries(1, 3, 1);
+        assertThat(disk.refusedWriteCount).isZero();
+        assertThat(recover().getEntriesFrom(1)).hasSize(3);
+    }
+
+    @Test
+    void repeatsTheCreationOfASegmentUntilTheDiskHasSpace() throws IOException {
+        disk.refusedCreationCount = 2;
+        writeEntries(1, 100, 1);
+        assertThat(disk.refusedCreationCount).isZero();
+        assertThat(recover().getEntriesFrom(1)).hasSize(100);
     }
 
     @Test

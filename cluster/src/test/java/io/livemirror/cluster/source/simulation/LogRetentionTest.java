@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.libc.SystemErrors;
 import io.livemirror.log.raft.RaftGroup;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -118,7 +119,7 @@ class LogRetentionTest {
         SimulatedSender sender = cluster.addSender();
         cluster.waitUntil("the source has a leader", cluster::isSettled);
         SimulatedNode leader = cluster.findLeader(sender.sourceId);
-        leader.disk.failNextWrite("No space left on device");
+        leader.disk.failNextWrite(SystemErrors.listOutOfSpaceMessages().getFirst());
 
         cluster.waitUntil("the source saves", () -> sender.savedSequence > 200);
         assertThat(leader.process).isNotNull();
