@@ -2,12 +2,30 @@ package io.livemirror.core.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class PacedCloserTest {
+    @Test
+    void repeatsAFailedClose() {
+        AtomicInteger attemptCount = new AtomicInteger();
+        CompletableFuture<Integer> closed = new CompletableFuture<>();
+
+        new PacedCloser("closer", 2).scheduleClose(() -> {
+            if (attemptCount.incrementAndGet() == 1) {
+                throw new IOException("No space left on device");
+            }
+            closed.complete(attemptCount.get());
+        });
+
+        assertThat(closed).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(2);
+    }
+
     @Test
     void closesOneResourceAtATimeAndNeverOnTheCallingThread() {
         PacedCloser closer = new PacedCloser("closer", 2);
