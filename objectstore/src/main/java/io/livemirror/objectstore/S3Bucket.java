@@ -97,6 +97,8 @@ final class S3Bucket implements AutoCloseable {
                         .addExecutionInterceptor(new S3RequestCounter())
                         .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
+                                // After an outage, its empty quota would turn each sporadic error into a failure.
+                                .circuitBreakerEnabled(false)
                                 // S3 asks for a retry of a conditional write that raced with another one.
                                 .retryOnException(error -> error instanceof S3Exception e && e.statusCode() == CONFLICT)
                                 .build()));

@@ -14,10 +14,15 @@ import java.net.URI;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -51,6 +56,31 @@ class S3BucketTest {
         }
         assertThat(receivedBytes).hasValueGreaterThanOrEqualTo(OBJECT_BYTES);
         assertThat(S3RequestCounter.getCountsByMethod().get("PUT")).isGreaterThanOrEqualTo(previousPutCount + 2);
+    }
+
+    /** The SDK's default quota allows at most 100 retries. */
+    @Test
+    void eachRequestIsTriedFourTimesUnderSustainedErrors() throws Exception {
+        int requestCount = 40;
+        AtomicInteger attemptCount = new AtomicInteger();
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    attemptCount.incrementAndGet();
+                    exchange.sendResponseHeaders(500, -1);
+                    exchange.close();
+                });
+        server.start();
+        URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        try (S3Bucket bucket = new S3Bucket(new S3Settings("mirror", "", "us-east-1", endpoint, "test", "secret", 0));
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<byte[]> request : executor.invokeAll(
+                    Collections.<Callable<byte[]>>nCopies(requestCount, () -> bucket.get("object")))) {
+                assertThat(request.exceptionNow()).hasMessageContaining("Status Code: 500");
+            }
+        } finally {
+            server.stop(0);
+        }
+        assertThat(attemptCount).hasValue(4 * requestCount);
     }
 
     /** The server applies each request, and the response to its first attempt is lost. */
