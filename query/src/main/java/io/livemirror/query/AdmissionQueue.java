@@ -34,6 +34,9 @@ final class AdmissionQueue {
 
     private static final int RUNNING_COUNT_UNDER_PRESSURE = 2;
 
+    /** A query that has used this much CPU time may run for hours. */
+    private static final long MIN_LONG_COST_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final BooleanSupplier isUnderMemoryPressure;
     private final int maxRunningCount;
     private final List<CostClass> classes;
@@ -75,11 +78,17 @@ final class AdmissionQueue {
         /**
          * Admits one more query of a role that has started none for a while, so that a few very long queries cannot block it. Among many roles
          * there is always one, so the interval grows with each query beyond the limit of all roles, until it matches the rate at which they end.
+         * Long queries count only under memory pressure, because a shorter one must not wait for their end.
          */
         void grantExtraPermit() {
             long stalledTick = tickCount - maxStalledTickCount;
-            long excessCount = Math.max(0, regularCount - 2 * getTotalCount());
-            if (lastExtraGrantTick < stalledTick - excessCount * maxStalledTickCount
+            long excessCount = regularCount - 2L * getTotalCount();
+            if (excessCount > 0 && !isUnderMemoryPressure.getAsBoolean()) {
+                excessCount -= running.stream()
+                        .filter(permit -> permit.measuredCostNanos.getAsLong() >= MIN_LONG_COST_NANOS)
+                        .count();
+            }
+            if (lastExtraGrantTick < stalledTick - Math.max(0, excessCount) * maxStalledTickCount
                     && running.size() < maxRunningCount
                     && grantFirst(permit -> {
                         RunningRole role = runningRoles.get(permit.share);

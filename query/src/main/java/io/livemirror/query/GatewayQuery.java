@@ -15,6 +15,7 @@ import io.livemirror.execution.executor.GatewayServices;
 import io.livemirror.execution.executor.PlanExecutor;
 import io.livemirror.execution.executor.QueryRuntime;
 import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.OperatorContext;
@@ -74,6 +75,9 @@ final class GatewayQuery {
 
     private volatile GatherExecution.@Nullable Query gatherQuery;
 
+    /** Whether the plan is known to have no side effect, which a restart would repeat. */
+    private volatile boolean isRepeatable;
+
     /** The gateway's components. */
     record Services(
             QueryNode node,
@@ -96,7 +100,8 @@ final class GatewayQuery {
         task = services.node.scheduler().createTask(request.snapshotOptions().needsFreshResult(), owner);
         result = new ResultBuffer(task, services.node.options().spillSpace());
         task.setReleaseHandler(result::requestRelease);
-        admission = new QueryAdmission(services.groupPermits, queue, task, reachedCostNanos, result::tryRestart);
+        admission = new QueryAdmission(
+                services.groupPermits, queue, task, reachedCostNanos, () -> isRepeatable && result.tryRestart());
     }
 
     int getGroupId() {
@@ -140,6 +145,7 @@ final class GatewayQuery {
 
     /** Runs the whole query on the session's thread. Returns false, with no row delivered, if it must run again on a thread of its own. */
     boolean runOnCaller(Runnable completionListener) {
+        isRepeatable = true;
         task.runOnCaller(createBody(completionListener));
         if (task.hasAbandonedCallerThread()) {
             result.close();
@@ -206,6 +212,9 @@ final class GatewayQuery {
         if (gatherCount == 0
                 && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotTimestampCall)) {
             return executePlan(null);
+        }
+        if (!isRepeatable) {
+            isRepeatable = !PlanRewriter.containsExpression(request.plan(), ExpressionProperties::isSideEffectNode);
         }
         GatewaySnapshots.Transaction transaction = (GatewaySnapshots.Transaction) request.transactionSnapshot();
         QuerySnapshot kept = transaction == null ? null : transaction.retainSnapshot(request.snapshotOptions());

@@ -147,6 +147,26 @@ class AdmissionQueueTest {
         assertThat(initialCount - largeQueue.getWaitingCount()).isBetween(5, 50);
     }
 
+    /** 12 queries start at once. In 60 s, a constant interval of 2.1 s adds 28, and a growing one 7. */
+    @ParameterizedTest
+    @CsvSource({"false, 28", "true, 7"})
+    void longQueriesDelayExtraPermitsOnlyUnderMemoryPressure(boolean hasPressure, int expectedCount) {
+        AtomicBoolean isUnderPressure = new AtomicBoolean();
+        AdmissionQueue largeQueue = new AdmissionQueue(128, 1, isUnderPressure::get);
+        IntStream.range(0, 200)
+                .forEach(roleId -> largeQueue.requestPermit(
+                        new ResourceShare(1, 0, 100, roleId),
+                        SCAN_NANOS,
+                        () -> SCAN_NANOS,
+                        () -> false,
+                        () -> false,
+                        () -> {}));
+        isUnderPressure.set(hasPressure);
+        int initialCount = largeQueue.getWaitingCount();
+        IntStream.range(0, 60 * QueryService.TICKS_PER_SECOND).forEach(_ -> largeQueue.onTick());
+        assertThat(initialCount - largeQueue.getWaitingCount()).isEqualTo(expectedCount);
+    }
+
     @Test
     void admitsMoreScansUpToTheLimitWhileNoneFinishes() {
         IntStream.range(0, 5).forEach(_ -> requestPermit(SCAN_NANOS, 0));

@@ -41,7 +41,11 @@ public final class ExpressionProperties {
 
     /** Returns whether an evaluation can act on a session, as {@code set_config} does, and so matters even if its value does not. */
     public static boolean hasSideEffect(Expression expression) {
-        return Expressions.containsNode(expression, node -> isVolatileNode(node) && readsSession(node));
+        return Expressions.containsNode(expression, ExpressionProperties::isSideEffectNode);
+    }
+
+    public static boolean isSideEffectNode(Expression node) {
+        return isVolatileNode(node) && readsSession(node);
     }
 
     /** Returns whether the value depends only on the input columns: not on parameters, the session or its time zone. */
