@@ -105,6 +105,12 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         requireConfirmation(Visibility.LEASED);
     }
 
+    /** Returns whether this node cannot adopt the stored catalog and therefore refuses logins. Only such a node waits, up to {@code timeout}. */
+    public boolean isOutdated(Duration timeout) {
+        return (catalogs.findUnsavedVersion(Visibility.EVENTUAL) != null || catalogs.findHistoryConflict() != null)
+                && !tryConfirmRights(timeout);
+    }
+
     /** Like {@link #confirmRights}, but returns false after {@code timeout}. */
     public boolean tryConfirmRights(Duration timeout) {
         return waitForConfirmation(Visibility.LEASED, timeout);

@@ -284,9 +284,18 @@ class CatalogConfirmationTest {
                 .hasMessageContaining("it is unknown whether");
         assertThatThrownBy(propagator::confirmCatalog).hasMessageContaining("cannot save catalog version");
         propagator.confirmRights();
+        assertThat(propagator.isOutdated(Duration.ofSeconds(30))).isFalse();
+
+        // A node that lacks a revocation refuses logins.
+        CatalogService other = new CatalogService(store);
+        other.update(editor -> editor.putRole(
+                editor.getCatalog().findRole(Catalog.DEFAULT_NAME).withScramVerifier("changed")));
+        assertThatThrownBy(catalogs::refresh).hasMessageContaining("cannot write");
+        assertThat(propagator.isOutdated(Duration.ZERO)).isTrue();
 
         Files.move(directory.resolve("moved"), dataDirectory);
         assertThat(propagator.confirmCatalog()).isEqualTo(new CatalogService(store).getCatalog());
+        assertThat(propagator.isOutdated(Duration.ZERO)).isFalse();
     }
 
     @Test

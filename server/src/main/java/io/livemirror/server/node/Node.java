@@ -102,6 +102,7 @@ final class Node {
     /** How long it waits while none of them can catch up, because it has no leader or a damaged object. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(8);
 
+    private static final Duration HEALTH_CONFIRMATION_TIMEOUT = Duration.ofMillis(500);
     private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final NodeConfig config;
@@ -267,6 +268,7 @@ final class Node {
                 catalogs, recovery, putBacks, replacement, restarts, backups, host::discardUnreadableRows);
         startListeners(
                 catalogs,
+                propagator,
                 host,
                 sql,
                 administration,
@@ -385,6 +387,7 @@ final class Node {
 
     private void startListeners(
             CatalogService catalogs,
+            CatalogPropagator propagator,
             SourceHost host,
             SqlService sql,
             Administration administration,
@@ -408,12 +411,16 @@ final class Node {
                 createTls(SecurityDirectory::createJdkListenerTls),
                 node.host(),
                 new HttpRoutes(
-                        authenticator, () -> checkHealth(catalogs, host), metrics::scrape, sql, administration)));
+                        authenticator,
+                        () -> checkHealth(catalogs, propagator, host),
+                        metrics::scrape,
+                        sql,
+                        administration)));
     }
 
     /** A node stays warm while it receives replicas, because a move could otherwise take all nodes out of a load balancer. */
-    private NodeHealth checkHealth(CatalogService catalogs, SourceHost host) {
-        if (!acceptsSql) {
+    private NodeHealth checkHealth(CatalogService catalogs, CatalogPropagator propagator, SourceHost host) {
+        if (!acceptsSql || propagator.isOutdated(HEALTH_CONFIRMATION_TIMEOUT)) {
             return NodeHealth.NOT_READY;
         }
         boolean isReady = hasAllReplicas(catalogs, host);
