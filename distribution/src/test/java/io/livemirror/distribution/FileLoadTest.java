@@ -238,11 +238,14 @@ class FileLoadTest {
                         """
                         import sys, pyarrow as a, pyarrow.parquet
                         named, offset = (a.array([1799161200], a.timestamp("s", zone)) for zone in ("Asia/Tokyo", "-03:30"))
-                        a.parquet.write_table(a.table({"id": [1], "day": named, "ts": offset, "tz": named}), sys.argv[1])
+                        a.parquet.write_table(a.table({"id": [1], "day": named, "ts": offset, "tz": named,
+                            "note": a.array([1799161200], a.timestamp("s"))}), sys.argv[1])
                         """)
                 .requireSuccess();
         load(file).requireSuccess();
-        waitForRows("SELECT day, ts, tz FROM item", "2027-01-06|2027-01-05 11:30:00|2027-01-05 15:00:00+00");
+        waitForRows(
+                "SELECT day, ts, tz, note FROM item",
+                "2027-01-06|2027-01-05 11:30:00|2027-01-05 15:00:00+00|2027-01-05 15:00:00");
     }
 
     @Test

@@ -103,8 +103,13 @@ final class ParquetValues {
             case TimeLogicalTypeAnnotation time ->
                 column -> formatValue(
                         DataType.TIME, toMicros(isInt32 ? column.getInteger() : column.getLong(), time.getUnit()));
-            case TimestampLogicalTypeAnnotation timestamp ->
-                column -> formatValue(DataType.TIMESTAMPTZ, toMicros(column.getLong(), timestamp.getUnit()));
+            case TimestampLogicalTypeAnnotation timestamp -> {
+                // A timestamptz column takes a timestamp without a zone as UTC.
+                DataType type = timestamp.isAdjustedToUTC() || target.kind() == TypeKind.TIMESTAMPTZ
+                        ? DataType.TIMESTAMPTZ
+                        : DataType.TIMESTAMP;
+                yield column -> formatValue(type, toMicros(column.getLong(), timestamp.getUnit()));
+            }
             default -> throw LivemirrorException.createUnsupported("the Parquet type of column " + field);
         };
     }
