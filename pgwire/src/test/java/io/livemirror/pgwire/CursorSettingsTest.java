@@ -41,4 +41,13 @@ class CursorSettingsTest extends ServerTestBase {
         assertThat(client.queryRows("SELECT current_user, current_setting('app.hub_id')"))
                 .containsExactly("livemirror|second");
     }
+
+    @Test
+    void moveAllSkipsOneStateOfASubscription() throws IOException {
+        client.queryRows("DECLARE states CURSOR WITH HOLD FOR SUBSCRIBE (VALUES (1), (2)) WITH (interval = '10ms')");
+        client.queryRows("SET statement_timeout = '30s'");
+        // The state has two rows and a progress row.
+        assertThat(client.runQuery("MOVE ALL states")).contains("C MOVE 3");
+        assertThat(client.queryRows("FETCH ALL states")).hasSize(1);
+    }
 }

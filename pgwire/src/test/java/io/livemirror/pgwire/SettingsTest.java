@@ -2,6 +2,7 @@ package io.livemirror.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -85,5 +86,46 @@ class SettingsTest extends ServerTestBase {
     void changesAndTheirRollbackAreReported() throws IOException {
         assertThat(client.runQuery("BEGIN; SET TIME ZONE 'europe/berlin'")).contains("S TimeZone=Europe/Berlin");
         assertThat(client.runQuery("ROLLBACK")).containsExactly("C ROLLBACK", "S TimeZone=UTC", "Z I");
+    }
+
+    @Test
+    void preparedStatementKeepsTheTimeZoneOfItsConstants() throws IOException {
+        String query =
+                "SELECT timestamptz '2027-01-06 00:00', timestamp '2027-01-06 00:00'::timestamptz, 'today'::timestamptz = current_date";
+        client.queryRows("PREPARE constants AS " + query + "; SET TimeZone = 'Asia/Tokyo'");
+        assertThat(client.queryRows("EXECUTE constants"))
+                .containsExactly("2027-01-06 09:00:00+09|2027-01-06 00:00:00+09|t");
+        assertThat(client.queryRows(query)).containsExactly("2027-01-06 00:00:00+09|2027-01-06 00:00:00+09|t");
+    }
+
+    @Test
+    void preparedInsertKeepsTheTimeZoneOfItsConstants() throws IOException {
+        server.catalogService.update(editor -> editor.registerFeatures(1, FeatureRange.SUPPORTED));
+        client.queryRows("CREATE TEMP TABLE event (created_at timestamptz)");
+        client.sendMessage('P', "add_event", "INSERT INTO event VALUES ('2027-01-06 00:00')", (short) 0);
+        client.queryRows("SET TimeZone = 'Asia/Tokyo'");
+        client.sendMessage('B', "", "add_event", (short) 0, (short) 0, (short) 0);
+        client.sendMessage('E', "", 0);
+        assertThat(client.queryRows("TABLE event")).containsExactly("2027-01-06 09:00:00+09");
+    }
+
+    @Test
+    void firstStatementHasTheTimestampOfItsTransaction() throws IOException {
+        String query = "SELECT now() = statement_timestamp() FROM pg_sleep(0.001)";
+        assertThat(client.queryRows(query)).containsExactly("t");
+        client.queryRows("BEGIN; " + query);
+        assertThat(client.queryRows(query)).containsExactly("f");
+    }
+
+    @Test
+    void readOnlyTransactionBecomesWritableOnlyBeforeAQueryOrASavepoint() throws IOException {
+        for (String statement : List.of("SAVEPOINT first", "SELECT 1")) {
+            client.queryRows("BEGIN READ ONLY; " + statement + "; SET TRANSACTION READ ONLY");
+            assertThat(client.queryError("SET TRANSACTION READ WRITE")).startsWith("25001");
+            client.queryRows("ROLLBACK");
+        }
+        client.queryRows("BEGIN READ ONLY; SET TRANSACTION READ WRITE; SAVEPOINT first; SET TRANSACTION READ WRITE");
+        client.queryRows("SELECT 1; SET TRANSACTION READ ONLY; ROLLBACK TO first");
+        assertThat(client.queryRows("SHOW transaction_read_only")).containsExactly("off");
     }
 }

@@ -219,7 +219,13 @@ public final class OperatorWarmup implements AutoCloseable {
                 catalog, new SearchPath(List.of()), _ -> new RelationStatistics(SAMPLED_ROW_COUNT, Map.of()));
         PlanNode plan = new CachingQueryPlanner()
                 .planQuery(
-                        sql, SqlParser.parseSelect(sql), List.of(), lookup, SAMPLED_ROW_COUNT / 10, SampleSource.NONE)
+                        sql,
+                        SqlParser.parseSelect(sql),
+                        List.of(),
+                        lookup,
+                        SAMPLED_ROW_COUNT / 10,
+                        SampleSource.NONE,
+                        null)
                 .plan();
         // Only the nodes that share a source with this one take part, however large the cluster is.
         Set<Integer> localIds =

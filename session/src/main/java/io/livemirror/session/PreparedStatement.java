@@ -4,6 +4,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.EnumType;
 import io.livemirror.sql.ast.ParsedStatement;
 import io.livemirror.sql.relation.Relation.Column;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param parsed null for an empty query
  * @param declaredTypes the parameter types that the client gave; the rest of {@code parameterTypes} were inferred
  * @param columns null if the statement returns no rows
+ * @param timeZone the session's zone when it prepared the statement, or null for an internal statement
  */
 public record PreparedStatement(
         @Nullable ParsedStatement parsed,
         List<DataType> declaredTypes,
         List<DataType> parameterTypes,
         @Nullable List<Column> columns,
+        @Nullable ZoneId timeZone,
         long retainedBytes) {
     private static final int BYTES_PER_TYPE = 64;
 
@@ -28,11 +31,21 @@ public record PreparedStatement(
             List<DataType> declaredTypes,
             List<DataType> parameterTypes,
             @Nullable List<Column> columns) {
+        this(parsed, declaredTypes, parameterTypes, columns, null);
+    }
+
+    PreparedStatement(
+            @Nullable ParsedStatement parsed,
+            List<DataType> declaredTypes,
+            List<DataType> parameterTypes,
+            @Nullable List<Column> columns,
+            @Nullable ZoneId timeZone) {
         this(
                 parsed,
                 declaredTypes,
                 parameterTypes,
                 columns,
+                timeZone,
                 (parsed == null ? 0 : SessionMemory.estimateSyntaxTreeBytes(parsed.text()))
                         + (long) BYTES_PER_TYPE * (parameterTypes.size() + (columns == null ? 0 : columns.size())));
     }
@@ -49,6 +62,10 @@ public record PreparedStatement(
             }
         }
         return false;
+    }
+
+    PreparedStatement withTimeZone(@Nullable ZoneId zone) {
+        return new PreparedStatement(parsed, declaredTypes, parameterTypes, columns, zone, retainedBytes);
     }
 
     private Stream<DataType> streamTypes() {

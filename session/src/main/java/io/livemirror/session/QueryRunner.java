@@ -42,6 +42,7 @@ import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.Relation.Column;
 import io.livemirror.sql.relation.RelationRead;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -103,13 +104,18 @@ final class QueryRunner {
     }
 
     Plan planQuery(String text, Statement.Select select, List<DataType> declaredTypes) {
+        return planQuery(text, select, declaredTypes, null);
+    }
+
+    private Plan planQuery(
+            String text, Statement.Select select, List<DataType> declaredTypes, @Nullable ZoneId constantTimeZone) {
         state.confirmRights();
         Catalog newestCatalog = state.transaction.getNewestCatalog();
         try {
-            return planAndAuthorize(text, select, declaredTypes);
+            return planAndAuthorize(text, select, declaredTypes, constantTimeZone);
         } catch (LivemirrorException exception) {
             if (STALE_CATALOG_STATES.contains(exception.getSqlState()) && loadNewerCatalog(newestCatalog)) {
-                return planAndAuthorize(text, select, declaredTypes);
+                return planAndAuthorize(text, select, declaredTypes, constantTimeZone);
             }
             throw exception;
         }
@@ -262,7 +268,8 @@ final class QueryRunner {
         return RowSource.ofText(lines.stream().map(List::of).toList(), 1, snapshotMicros);
     }
 
-    private Plan planAndAuthorize(String text, Statement.Select select, List<DataType> declaredTypes) {
+    private Plan planAndAuthorize(
+            String text, Statement.Select select, List<DataType> declaredTypes, @Nullable ZoneId constantTimeZone) {
         Catalog committed = state.transaction.getCommittedCatalog();
         Catalog catalog = committed;
         LivemirrorException conflict = null;
@@ -292,7 +299,8 @@ final class QueryRunner {
                 (state.settings.getValue(Settings.REFERENCE_SOURCES) ? lookup : lookup.ignoreReferenceSources())
                         .withPolicies(policies),
                 state.settings.getValue(Settings.EXCHANGE_MIN_ROWS),
-                state.service.samples.createSource(committed, state.service.statistics, this::canReadWholeTable));
+                state.service.samples.createSource(committed, state.service.statistics, this::canReadWholeTable),
+                constantTimeZone);
         Privileges privileges = Privileges.requireSelect(
                 state.getCurrentRole(),
                 checksPrivileges
@@ -351,12 +359,13 @@ final class QueryRunner {
     private Plan planStatement(PreparedStatement statement) {
         ParsedStatement parsed = Objects.requireNonNull(statement.parsed());
         Statement.Select select = Objects.requireNonNull(findSelect(parsed.statement()));
-        Plan plan = planQuery(parsed.text(), select, statement.declaredTypes());
+        ZoneId constantTimeZone = state.getTimeZone().equals(statement.timeZone()) ? null : statement.timeZone();
+        Plan plan = planQuery(parsed.text(), select, statement.declaredTypes(), constantTimeZone);
         List<DataType> types = plan.query.parameterTypes();
         // The values were parsed with the types inferred at preparation, which DDL can have changed since.
         return types.equals(statement.parameterTypes().subList(0, types.size()))
                 ? plan
-                : planQuery(parsed.text(), select, statement.parameterTypes());
+                : planQuery(parsed.text(), select, statement.parameterTypes(), constantTimeZone);
     }
 
     /** Other nodes know only committed definitions, so a query cannot scan a table or source that is still pending. */

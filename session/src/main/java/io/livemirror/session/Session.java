@@ -325,6 +325,7 @@ public final class Session implements AutoCloseable {
             }
 
         } finally {
+            transaction.recordCompletedStatement();
             finishStatement(trace);
         }
     }

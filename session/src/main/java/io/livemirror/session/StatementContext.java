@@ -88,7 +88,7 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
         this.settings = state.settings.copySettings();
         this.initialSettings = settings.getState();
         this.transactionMicros = state.transaction.getStartMicros();
-        this.statementMicros = Math.max(transactionMicros, state.activity.getStartMicros());
+        this.statementMicros = state.transaction.getStatementTimestampMicros(state.activity.getStartMicros());
     }
 
     /** Makes each setting keep the value of its first use, because the commit evaluates the expressions of DDL again. */

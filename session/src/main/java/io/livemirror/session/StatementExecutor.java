@@ -72,7 +72,7 @@ final class StatementExecutor {
         List<DataType> parameterTypes = new ArrayList<>(query == null ? List.of() : query.parameterTypes());
         declaredTypes.stream().skip(parameterTypes.size()).forEach(parameterTypes::add);
         parameterTypes.replaceAll(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type);
-        return new PreparedStatement(parsed, declaredTypes, parameterTypes, columns);
+        return new PreparedStatement(parsed, declaredTypes, parameterTypes, columns, state.getTimeZone());
     }
 
     /** Returns a prepared statement with the current labels of its enums, which are not part of what the client was told. */
@@ -86,7 +86,7 @@ final class StatementExecutor {
                 statement.declaredTypes().stream()
                         .map(type -> type.details() instanceof EnumType ? findEnumType(type.getOid()) : type)
                         .toList());
-        return statement.hasSameWireFormats(current) ? current : statement;
+        return statement.hasSameWireFormats(current) ? current.withTimeZone(statement.timeZone()) : statement;
     }
 
     DataType findEnumType(int oid) {
@@ -226,7 +226,8 @@ final class StatementExecutor {
             }
             case WriteStatement write -> writes.runWrite(portal, write);
             case DeclareCursor declare -> declareCursor(portal, declare, isInBlock);
-            case Fetch move -> "MOVE " + transferRows(openPortal(getCursor(move)), move.rowCount(), _ -> {});
+            case Fetch move ->
+                "MOVE " + transferRows(openPortal(getCursor(move)).limitRows(move.rowCount()), Long.MAX_VALUE, _ -> {});
             case Prepare prepare -> {
                 String text = Objects.requireNonNull(portal.statement.parsed()).text();
                 CatalogLookup lookup = queries.createLookup(state.transaction.getQueryCatalog());

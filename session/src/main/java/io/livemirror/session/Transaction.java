@@ -74,6 +74,7 @@ final class Transaction {
     private String isolationLevel = "";
     private boolean isReadOnly;
     private boolean hasRunQuery;
+    private boolean hasCompletedStatement;
 
     /** Whether a query has run, or the client has had a turn, since the first uncommitted DDL statement. */
     private boolean areDefinitionsInterrupted;
@@ -122,6 +123,15 @@ final class Transaction {
         return startMicros;
     }
 
+    /** Returns {@code statement_timestamp()} of a statement that began at {@code statementMicros}. The first one has that of the transaction. */
+    long getStatementTimestampMicros(long statementMicros) {
+        return hasCompletedStatement ? Math.max(startMicros, statementMicros) : startMicros;
+    }
+
+    void recordCompletedStatement() {
+        hasCompletedStatement = true;
+    }
+
     /** Calls {@code action}, in which {@code now()} is the time of this call. */
     <T> T callAtCurrentTime(Supplier<T> action) {
         long savedMicros = startMicros;
@@ -157,6 +167,11 @@ final class Transaction {
     }
 
     void setReadOnly(boolean readOnly) {
+        if (isReadOnly && !readOnly && (hasRunQuery || savepoints.size() > 1)) {
+            throw new LivemirrorException(
+                    SqlState.ACTIVE_SQL_TRANSACTION,
+                    "SET TRANSACTION READ WRITE must be called before any query or savepoint");
+        }
         isReadOnly = readOnly;
     }
 
@@ -272,6 +287,7 @@ final class Transaction {
     void startIfNone() {
         if (status == Status.NONE) {
             status = Status.IMPLICIT;
+            hasCompletedStatement = false;
             startMicros = service.environment.clock().getWallMicros();
             isolationLevel = settings.getValue(Settings.DEFAULT_TRANSACTION_ISOLATION);
             isReadOnly = settings.getValue(Settings.DEFAULT_TRANSACTION_READ_ONLY);

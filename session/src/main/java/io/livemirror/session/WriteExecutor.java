@@ -414,6 +414,11 @@ final class WriteExecutor {
 
     private static PreparedStatement prepareQuery(Portal portal, ParsedStatement query) {
         return new PreparedStatement(
-                query, portal.statement.declaredTypes(), portal.statement.parameterTypes(), null, 0);
+                query,
+                portal.statement.declaredTypes(),
+                portal.statement.parameterTypes(),
+                null,
+                portal.statement.timeZone(),
+                0);
     }
 }

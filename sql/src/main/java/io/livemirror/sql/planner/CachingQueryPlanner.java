@@ -23,6 +23,7 @@ import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationRead;
 import io.livemirror.sql.relation.SampleSource;
+import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the plans of recent statements, and reuses one while the catalog still gives the answers that it was planned from. */
 public final class CachingQueryPlanner implements QueryPlanner {
-    private record Key(String statementText, List<DataType> parameterTypes, long minExchangeRowCount) {}
+    private record Key(
+            String statementText,
+            List<DataType> parameterTypes,
+            long minExchangeRowCount,
+            @Nullable ZoneId constantTimeZone) {}
 
     private record Entry(PlannedQuery query, PlanDependencies dependencies, long byteCount) {}
 
@@ -55,8 +60,9 @@ public final class CachingQueryPlanner implements QueryPlanner {
             List<DataType> parameterTypes,
             RelationLookup lookup,
             long minExchangeRowCount,
-            SampleSource samples) {
-        Key key = new Key(statementText, List.copyOf(parameterTypes), minExchangeRowCount);
+            SampleSource samples,
+            @Nullable ZoneId constantTimeZone) {
+        Key key = new Key(statementText, List.copyOf(parameterTypes), minExchangeRowCount, constantTimeZone);
         Entry entry = findEntry(key);
         if (entry == null || !entry.dependencies.isCurrent(lookup, samples)) {
             PlanDependencies dependencies = new PlanDependencies();
@@ -94,9 +100,12 @@ public final class CachingQueryPlanner implements QueryPlanner {
             List<Expression> values = NamedColumn.getValues(outputs);
             int sourceCount = lookup.getSourceCount();
             CardinalityEstimator estimator = new CardinalityEstimator();
+            LogicalNode boundPlan = key.constantTimeZone == null
+                    ? statement.query().plan()
+                    : PreparedConstants.foldConstants(statement.query().plan(), key.constantTimeZone);
             LogicalNode plan = Optimizer.optimizePlan(
                     SampleAttachment.attachSamples(
-                            new SettingChanges(statement.query().plan(), values).rewritePlan(),
+                            new SettingChanges(boundPlan, values).rewritePlan(),
                             samples,
                             key.minExchangeRowCount / SAMPLED_ROW_DIVISOR),
                     ColumnSet.of(values),

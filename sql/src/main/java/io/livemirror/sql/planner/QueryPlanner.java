@@ -5,7 +5,9 @@ import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.distribution.Distributor;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.SampleSource;
+import java.time.ZoneId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Plans queries. One instance is shared by all sessions of a node. */
 public interface QueryPlanner {
@@ -16,6 +18,7 @@ public interface QueryPlanner {
      * @param statementText the text of the statement that contains {@code select}, which identifies it
      * @param parameterTypes the declared types; the type of a missing or {@link DataType#UNKNOWN} entry is inferred
      * @param minExchangeRowCount the estimated input from which an operator finishes on all nodes
+     * @param constantTimeZone the zone of the statement's constants, or null if that is the zone of each execution
      */
     PlannedQuery planQuery(
             String statementText,
@@ -23,7 +26,8 @@ public interface QueryPlanner {
             List<DataType> parameterTypes,
             RelationLookup lookup,
             long minExchangeRowCount,
-            SampleSource samples);
+            SampleSource samples,
+            @Nullable ZoneId constantTimeZone);
 
     default PlannedQuery planQuery(
             String statementText, Statement.Select select, List<DataType> parameterTypes, RelationLookup lookup) {
@@ -33,6 +37,7 @@ public interface QueryPlanner {
                 parameterTypes,
                 lookup,
                 Distributor.DEFAULT_MIN_EXCHANGE_ROW_COUNT,
-                SampleSource.NONE);
+                SampleSource.NONE,
+                null);
     }
 }
