@@ -11,7 +11,7 @@ cores of a busy machine, which cannot settle the rows that need a high rate.
 | Wrong | A view reads a renamed table until its successor is published. | Open, [by reading](bugs/h119-table-replaced-in-two-commits.md). A view in PostgreSQL follows the rename too. |
 | Wrong | Put-backs that deviate from the procedure | The procedure and a late node pass the runs below. An empty node that starts first, a kill inside a put, and a sender of 0.4.0 were not run. |
 | Wrong | `source load` and defaults during an upgrade from before 0.5.0 | Open. The changelog has their steps. |
-| Leak | `VACUUM FULL` left fragments of text. | [Fixed in 0.5.0](bugs/small-table-file-keeps-symbols.md). The 200 rounds that would confirm it were not run. |
+| Leak | `VACUUM FULL` left fragments of text. | [Fixed in 0.5.0](bugs/small-table-file-keeps-symbols.md). [200 rounds](seeded-runs-after-0.5.0.md) on each kind of store left none. |
 | Crash | The heap's budgets exceed the heap. | [Partly fixed](bugs/hang15-caches-of-files-fill-the-heap.md): the caches of files now shrink. The other bounds still do not fit together. Three rounds of seed 5001 pass below. |
 | Crash | A replica that was down reserves no metadata. | [Fixed for a connector's follower](bugs/hang14-connector-fills-a-followers-heap.md). One that was down can still close on its return, while its node runs and the other replica serves. |
 | Hang | A starting node lists every catalog version. | [Fixed for S3](bugs/start-lists-every-catalog-version.md) |
@@ -27,7 +27,7 @@ cores of a busy machine, which cannot settle the rows that need a high rate.
 
 | Run | Commit | Result |
 | --- | --- | --- |
-| `operator/random_put_backs.py`, seeds 7101 to 7104, each on a directory and on S3 | 2d153e0c | All eight passed, in 5 to 9 minutes each. Six more seeds were planned. |
+| `operator/random_put_backs.py`, seeds 7101 to 7104, each on a directory and on S3 | 2d153e0c | All eight passed, in 5 to 9 minutes each. [Six more seeds](seeded-runs-after-0.5.0.md) passed later. |
 | The promise check with `recover_lost_nodes`, `recover_lost_disks` and `put_back_store_copy`, at `--rate 8000 --query-rate-factor 0.3 --seed 7101` | 8e51f1a9 | No violation in 5,414 answers, 89,064 acknowledgements and 6,751 errors. Two checks failed: p99 lag was 333 ms, and the coverage lacked the two queries that only `alter_table` sends. |
 | The same, earlier, beside a test suite and another cluster on those cores | 8e51f1a9 | The initial load exceeded its 90 s, so no procedure ran. It took 71 s in the run above. |
 | `stress/many_roles_history.py --seed 7101`: 600 roles on three `2g` nodes for 10 minutes | 8e51f1a9 | **Failed**, because of [HANG12](bugs/hang12-many-roles-overload-admission.md). 180 statements gave right answers, and 490 reached their timeout of 600 s. No node stopped, and all were fresh afterwards. That is very few for 90,000 rows; the load average was about 100, and no thread dump was taken. |

@@ -1,0 +1,17 @@
+# Runs of the scripts and seeded histories after 0.5.0
+
+These shared a machine with other clusters, at a load average of 70 to 190 on 32 cores. [Other runs](suspected-in-0.5.0.md#runs) tested suspected failures.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| The 142 scripts of the groups QUERY, SAVE, WRITE, SOURCE, ACCESS, HANG, CLIENT and CONSOLE | 389b6afc | 139 passed. The three bugs that were open then failed as listed. |
+| The 22 scripts in `mysql/`, on MySQL 8.0 and 9.6 | d6ced942 | Passed |
+| `mysql/random_mixed_migrations.py`, seeds 5401 to 5404, and 8101 to 8106 | Before 389b6afc, and d6ced942 | Passed. The last six checked 623 answers, and had 594 refusals while the shards differed. |
+| `operator/random_put_backs.py`, seeds 8101 to 8106, each on a directory and on S3 | a2fc4625 | All twelve passed. With 7101 to 7104, that makes ten seeds. |
+| `definitions/writable_table_history.py --s3` | a2fc4625 | Passed, with 303 commits. An earlier run had a node that was unready for 90 s, and kept no logs. |
+| `storage/erasure_history.py` on a directory, seeds 8101 and 8104 | a2fc4625 and d6ced942 | No value remained in 151 and 50 rounds. The first run ended when another test sent `SIGTERM` to a node, by a reused process id. |
+| The same on S3, seeds 8102 and 8103 | a2fc4625 | No value remained in 131 and 80 rounds. The first run was stopped to free the machine. |
+| `LoweredThresholdTest`, seeds 8101 to 8120 | 3b8ca4f3 | No wrong answer. **Seed 8113 failed** its check of the code paths: in 12 rounds, no background refresh met a truncated source before a query did. That order depends on timing; the same seed reached it in a second run. |
+| `postgres/random_deferred_ddl.py --seed 8101`, and `random_ddl_transactions.py` | d6ced942 and b04b1876 | Passed |
+| `operator/upgrade_with_all_source_kinds.py` | 389b6afc | Passed, with the restores of both releases' backups. With `--s3`, it was stopped after three of four nodes. |
+| `log/combined_fault_history.py`: TLS, power losses, clock steps, and faults of disks and S3 | 389b6afc | No wrong answer in about 25 minutes. Two runs passed, one ended on a race of its checker, and two were stopped at [HANG32](bugs/hang32-stalled-store-keeps-query-slots.md). |
