@@ -7,7 +7,8 @@
   were opening it, their failure counts were equal, and the placement chose the stalled one for good.
 - **Fix.** Every read passes `S3Bucket.callRead`, which counts it as a download. For a query, `DetachedTransfers` runs it, and any wait for another thread's download, on a virtual thread, while the
   query waits without a slot and can be cancelled. Only a successful download counts as progress. Replicas that open a checkpoint are asked in turn.
+  A directory store's reads, and replay's downloads that a query waits for, pass no monitor. So a fragment that has been blocked for 3 s also moves, once, while the catalog's poll of the store is overdue or fails.
 - **Rejected.** Interrupting the request at the cancellation: each hedge would discard a download and its connection, and the monitor would lose the request that shows the stall. It is interrupted 30 s later.
   Polling with `ThreadBudget.checkCancellation`, which accounts for CPU time, so that the fragment would not count as blocked.
 - **Cost.** Two thread switches for each cache miss of a query. Not measured.
-- **Test.** `StalledStoreRequestTest`, `RestoringReplicaTest`, and `storage/stalled_table_file_blocks_other_gateways.py`, also with `--snapshot`.
+- **Test.** `StalledStoreRequestTest`, `RestoringReplicaTest`, `StalledDiskTest.blockedScanMovesWhileTheStoreIsUnavailable`, and `storage/stalled_table_file_blocks_other_gateways.py`, also with `--snapshot`.

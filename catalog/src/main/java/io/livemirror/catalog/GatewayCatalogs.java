@@ -7,4 +7,7 @@ public interface GatewayCatalogs {
 
     /** Returns a version that is at least as new as the object store's, or in its outage a majority's, was when this call began. Blocks. */
     Catalog confirmCatalog();
+
+    /** Returns whether this node's periodic read of the object store has failed or is overdue. Never blocks. */
+    boolean isStoreUnavailable();
 }

@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import io.livemirror.catalog.GatewayCatalogs;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.core.io.IoScheduler;
 
@@ -9,12 +10,14 @@ final class DownloadMonitor {
     private static final int RECENT_TICKS = 60 * QueryService.TICKS_PER_SECOND;
 
     private final ServingStores stores;
+    private final GatewayCatalogs catalogs;
     private long progressCount = -1;
     private volatile int stalledTickCount;
     private volatile int idleTickCount = RECENT_TICKS;
 
-    DownloadMonitor(ServingStores stores) {
+    DownloadMonitor(ServingStores stores, GatewayCatalogs catalogs) {
         this.stores = stores;
+        this.catalogs = catalogs;
     }
 
     void onTick() {
@@ -24,7 +27,12 @@ final class DownloadMonitor {
         idleTickCount = progressCount >= 0 ? 0 : Math.min(RECENT_TICKS, idleTickCount + 1);
     }
 
+    /** Returns whether the store may be what a blocked query waits for. A directory's reads and replay's requests count as no download. */
     boolean isStalled() {
+        return hasStalledDownload() || catalogs.isStoreUnavailable();
+    }
+
+    boolean hasStalledDownload() {
         return stalledTickCount >= STALLED_TICKS;
     }
 

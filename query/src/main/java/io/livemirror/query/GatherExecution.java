@@ -299,7 +299,7 @@ final class GatherExecution {
      */
     private boolean needsOwnTask(List<Split> localSplits) {
         return (runtime.task().getOwner().preemptionCount() > 0
-                        || node.downloads().isStalled()
+                        || node.downloads().hasStalledDownload()
                         || (node.downloads().mayScanDownload() && !isSmall && query.readsAfterFirstRow))
                 && query.hasOtherReplicas(localSplits);
     }

@@ -96,7 +96,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new FragmentCodec(() -> catalogs.getCatalog().features().hasLevel3()),
                 new NodeCover(transport.getLocalNodeId()),
                 new CacheRefresher(stores, timer),
-                new DownloadMonitor(stores));
+                new DownloadMonitor(stores, catalogs));
         RemoteFragments remoteFragments = new RemoteFragments(node);
         services = new GatewayQuery.Services(
                 node,

@@ -64,6 +64,26 @@ final class StalledDiskTest extends QueryTestBase {
         }
     }
 
+    /** A read from a directory store's hung mount is no download. Node 1 is the gateway. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void blockedScanMovesWhileTheStoreIsUnavailable(int nodeId) {
+        cluster.insertRows(1000, 10, 0);
+        cluster.isStoreUnavailable = true;
+        CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+        cluster.interceptScans(nodeId, nodeId, rowGroups -> {
+            IoClass.runBlocking(stallEnd::join);
+            return rowGroups;
+        });
+        try (QueryResult result = startQuery(new PlanNode.Gather(SCAN, List.of("source_" + nodeId), false))) {
+            assertThat(CompletableFuture.supplyAsync(() -> readIds(result).length))
+                    .succeedsWithin(Duration.ofSeconds(30))
+                    .isEqualTo(10);
+        } finally {
+            stallEnd.complete(true);
+        }
+    }
+
     /** The first query starts again. The second one streams the other nodes' rows meanwhile, so it cannot. */
     @Test
     void gatewayLeavesItsOwnStalledDownload() {

@@ -76,6 +76,7 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
     final Map<Integer, QueryService> services = new TreeMap<>();
     final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
     volatile boolean hasUncachedData;
+    volatile boolean isStoreUnavailable;
     final Set<Integer> warmingNodeIds = ConcurrentHashMap.newKeySet();
     volatile Runnable waitListener = () -> {};
     final Map<Integer, Integer> scanCounts = new ConcurrentHashMap<>();
@@ -212,6 +213,11 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
     public Catalog confirmCatalog() {
         confirmationListener.run();
         return catalog;
+    }
+
+    @Override
+    public boolean isStoreUnavailable() {
+        return isStoreUnavailable;
     }
 
     private synchronized void updateCatalog(Consumer<CatalogEditor> edit) {
