@@ -243,7 +243,11 @@ public final class CatalogService {
         try {
             writeLocalCopy(localFile, stored);
         } catch (LivemirrorException e) {
-            unsavedVersion = new UnsavedVersion(stored.version(), Visibility.classifyChange(known, stored), e);
+            UnsavedVersion previous = unsavedVersion;
+            // A concurrent read can publish an older version later.
+            if (previous == null || previous.version <= stored.version()) {
+                unsavedVersion = new UnsavedVersion(stored.version(), Visibility.classifyChange(known, stored), e);
+            }
             throw e;
         }
         Catalog shared = CatalogSharing.reuseObjects(known, stored);

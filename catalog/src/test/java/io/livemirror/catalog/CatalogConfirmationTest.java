@@ -288,9 +288,13 @@ class CatalogConfirmationTest {
 
         // A node that lacks a revocation refuses logins.
         CatalogService other = new CatalogService(store);
+        CatalogService.Observation earlierRead = other.getObservation();
         other.update(editor -> editor.putRole(
                 editor.getCatalog().findRole(Catalog.DEFAULT_NAME).withScramVerifier("changed")));
         assertThatThrownBy(catalogs::refresh).hasMessageContaining("cannot write");
+        assertThat(propagator.isOutdated(Duration.ZERO)).isTrue();
+        // A concurrent poll can finish later with an older version.
+        assertThatThrownBy(() -> catalogs.publish(earlierRead)).hasMessageContaining("cannot write");
         assertThat(propagator.isOutdated(Duration.ZERO)).isTrue();
 
         Files.move(directory.resolve("moved"), dataDirectory);
