@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The heartbeat's checksums of a table's altered numeric columns. Only the values tell {@code integer} to {@code bigint} from the same
- * statement with USING.
+ * statement with USING. It has all columns if a key column was altered, or if the table can have been unlogged.
  *
  * @param keyNames the columns of the primary key, which are hashed with each value
  */

@@ -1,6 +1,7 @@
 package io.livemirror.connector.kafka;
 
 import io.livemirror.connector.kafka.Heartbeat.RowCount;
+import io.livemirror.connector.runtime.table.PublishedTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -101,13 +102,13 @@ final class CountVerifier {
             if (count.isDeferred()) {
                 deferredColumnNames.put(table.oid(), columnNames);
             } else {
-                if (columnNames.remove(ReportComparison.EARLIER_ROWS) && count.isCopied()) {
-                    problemsByName.putIfAbsent(
-                            name, "can have been unlogged between two heartbeats; " + Remedies.NEW_SNAPSHOT);
-                }
+                boolean isCopied = columnNames.remove(ReportComparison.EARLIER_ROWS) && count.isCopied();
                 problemsByName.computeIfAbsent(name, _ -> findProblem(name, table, count, columnNames, tables));
+                if (isCopied && !problemsByName.containsKey(name) && !hasEqualRows(name, count, tables)) {
+                    problemsByName.put(name, "can have been unlogged between two heartbeats; " + Remedies.NEW_SNAPSHOT);
+                }
                 // Later updates can have replaced the values that a rewrite has changed.
-                if (!columnNames.isEmpty() || count.snapshot() == null) {
+                if (isCopied || !columnNames.isEmpty() || count.snapshot() == null) {
                     tables.resolveRefusal(name, false);
                 }
             }
@@ -120,7 +121,9 @@ final class CountVerifier {
     private @Nullable String findProblem(
             String name, CatalogReport.Table table, RowCount count, Set<String> columnNames, TopicTables tables) {
         for (String columnName : columnNames) {
-            if (!compareChecksums(name, count, tables).contains(columnName)) {
+            // A permutation of a key column's values shows only in the checksums of the other columns.
+            if (!compareChecksums(name, count, tables).contains(columnName)
+                    || (count.checksums().keyNames().contains(columnName) && !hasEqualRows(name, count, tables))) {
                 return ReportComparison.describeRewrite(columnName);
             }
         }
@@ -133,6 +136,15 @@ final class CountVerifier {
                 ? null
                 : "has %d rows in the database and %d by its records, as after a TRUNCATE or a drop of a partition; %s"
                         .formatted(count.count(), rowCount, Remedies.NEW_SNAPSHOT);
+    }
+
+    /** Returns whether each mirrored column has an equal checksum. */
+    private boolean hasEqualRows(String name, RowCount count, TopicTables tables) {
+        PublishedTable definition = tables.getDefinitions().get(name);
+        return definition != null
+                && definition.columns().stream()
+                        .allMatch(
+                                column -> compareChecksums(name, count, tables).contains(column.name()));
     }
 
     private Set<String> compareChecksums(String name, RowCount count, TopicTables tables) {

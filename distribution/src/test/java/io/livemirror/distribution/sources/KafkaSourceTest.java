@@ -224,6 +224,7 @@ class KafkaSourceTest extends KafkaTestBase {
                 ALTER TABLE @_low SET UNLOGGED; UPDATE @ SET a = 2; ALTER TABLE @_low SET LOGGED | @
                 ALTER TABLE @_other RENAME TO @_x; UPDATE @_x SET a = 2; ALTER TABLE @_x RENAME TO @_other | @_other
                 TRUNCATE @_other; INSERT INTO @_other VALUES (1, 1); ALTER TABLE @_other SET (autovacuum_enabled = off), ALTER a TYPE int USING 2 | @_other
+                INSERT INTO @_other VALUES (6, 6); ALTER TABLE @_other ALTER id TYPE bigint USING 11 - id | @_other
                 ALTER PUBLICATION mirror DROP TABLE @ | @
                 ALTER PUBLICATION mirror DROP TABLE @; UPDATE @ SET a = 2; ALTER PUBLICATION mirror ADD TABLE @ | @
                 ALTER PUBLICATION mirror DROP TABLE @; ALTER PUBLICATION mirror ADD TABLE @ WHERE (id = 1) | @
@@ -258,6 +259,8 @@ class KafkaSourceTest extends KafkaTestBase {
             assertEqualAfterLoad(shard, "TABLE " + unaffected);
             for (String sql : List.of(
                     "ALTER TABLE @ ALTER a TYPE bigint; INSERT INTO @ VALUES (6, 1e12)",
+                    "ALTER TABLE @ ALTER id TYPE bigint; INSERT INTO @ VALUES (1e12, 7)",
+                    "UPDATE @ SET a = a + 1; CLUSTER @ USING @_pkey; CLUSTER @",
                     "DELETE FROM @; ALTER TABLE @ ALTER a TYPE bigint USING a + 1; INSERT INTO @ VALUES (1, 1); CREATE INDEX ON @ (a)",
                     "TRUNCATE @; ALTER TABLE @ ALTER a SET DEFAULT 5; INSERT INTO @ VALUES (2); ANALYZE @")) {
                 shard.execute(sql.replace("@", unaffected + "_other"));
