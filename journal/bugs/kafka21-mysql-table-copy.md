@@ -14,7 +14,7 @@
 
 **Cost.** In a zone with daylight saving time, or without the heartbeat's new column, a copy fails a table with a `TIMESTAMP`. The rules also take 260 of the 1,138 harmless statements for copies, mostly combinations on tables with special indexes. `ALGORITHM = INPLACE` or `INSTANT` avoids that. The history `mysql-1`, which no release has written, has two more fields.
 
-**No fix from the topics (KAFKA35).** Each pair of databases differs, and gives the same records. `kafka/mysql_session_settings_change_values.py` shows the first two, and compares their records.
+**No fix from the topics ([KAFKA35](kafka35-mysql-session-settings.md)).** Each pair of databases differs, and gives the same records. `kafka/mysql_session_settings_change_values.py` shows the first two, and compares their records.
 
 | Database 1 | Database 2 |
 | --- | --- |

@@ -11,8 +11,4 @@ Without an identity, as after a rename of MySQL while Debezium was stopped, a va
 
 **Left.** If the stream has a change under the new name, that table exists before the snapshot. It then loses the grants that the old one lacks, and the old one fails until it is dropped.
 
-**Test.** `kafka/new_snapshot_forgets_table_rename.py`, `kafka/new_snapshot_keeps_grants_of_reused_names.py`.
-
-## Open: KAFKA38, MySQL's columns
-
-The case `mysql_column_name` still leaks. The identity is a field whose change reloads the table, so it cannot follow a rename of a column, which leaves the table online. The next option is to keep that lineage in `MysqlTables`, and to save it with the table when a reused name fails it.
+**Test.** `TableSuccessionTest`, `kafka/new_snapshot_forgets_table_rename.py`, `kafka/new_snapshot_keeps_grants_of_reused_names.py`.

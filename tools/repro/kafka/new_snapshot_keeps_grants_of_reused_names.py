@@ -19,9 +19,17 @@ def find_leak(case: Case, privilege: str, migration: str, sql: str) -> Outcome:
     if case.has_trigger:
         case.execute_sql(migration)
         case.wait_for_watermark(get_micros() + 1_000_000)
+    load_new_snapshot(case)
+    return read_as_grantee(case, sql)
+
+
+def load_new_snapshot(case: Case) -> None:
     case.take_new_snapshot()
     case.wait_for_stream()
     require(not (error := case.wait_for_watermark(get_micros() + 6_000_000)), f"the source has stopped: {error}")
+
+
+def read_as_grantee(case: Case, sql: str) -> Outcome:
     try:
         rows = case.cluster.execute(f"SET snapshot_sources = '{case.name}'", f"SET ROLE {case.name}_reader", sql).rows
     except SqlError as error:
@@ -57,4 +65,54 @@ def check_mysql_column_name(case: Case) -> Outcome:
                      "ALTER TABLE member RENAME COLUMN address TO public_address, RENAME COLUMN private_address TO address", "SELECT address FROM member")
 
 
-run_cases("new_snapshot_keeps_grants_of_reused_names", [check_column_name, check_table_name, check_swapped_tables, check_mysql_column_name])
+def create_mysql_table(case: Case) -> None:
+    case.create_mysql(f"CREATE TABLE {case.name} ({case.name}_id int PRIMARY KEY, address text, private_address text)",
+                      f"INSERT INTO {case.name} VALUES (1, 'public', 'confidential')")
+
+
+def format_exchange(case: Case) -> str:
+    return f"ALTER TABLE {case.name} RENAME COLUMN address TO private_address, RENAME COLUMN private_address TO address"
+
+
+def check_mysql_exchange(case: Case) -> Outcome:
+    """A record and a RELOAD follow the exchange. The grant must move to the column's new name."""
+    create_mysql_table(case)
+    case.start_mirroring()
+    case.cluster.execute(f"CREATE ROLE {case.name}_reader", f"GRANT SELECT (address) ON {case.name} TO {case.name}_reader")
+    if case.has_trigger:
+        case.execute_sql(format_exchange(case), f"INSERT INTO {case.name} ({case.name}_id) VALUES (2)")
+        case.wait_for_watermark(get_micros() + 1_000_000)
+        case.cluster.execute(f"ALTER SOURCE {case.name} RELOAD")
+        case.wait_for_watermark(get_micros() + 3_000_000)
+    load_new_snapshot(case)
+    outcome = read_as_grantee(case, f"SELECT address FROM {case.name}")
+    if outcome.verdict == EQUAL and case.has_trigger:
+        moved = read_as_grantee(case, f"SELECT private_address FROM {case.name}")
+        require("'public'" in moved.detail, f"the grant has not followed its column: {moved}")
+    return outcome
+
+
+def check_mysql_unseen_exchange(case: Case) -> Outcome:
+    """Debezium is stopped during the exchange. A second snapshot must end the failure."""
+    create_mysql_table(case)
+    case.start_mirroring()
+    case.cluster.execute(f"CREATE ROLE {case.name}_reader", f"GRANT SELECT (address) ON {case.name} TO {case.name}_reader")
+    case.stop_connector()
+    if case.has_trigger:
+        case.execute_sql(format_exchange(case))
+    load_new_snapshot(case)
+    outcome = read_as_grantee(case, f"SELECT address FROM {case.name}")
+    load_new_snapshot(case)
+    repaired = case.compare_rows(f"SELECT address, private_address FROM {case.name}")
+    require(repaired.verdict == EQUAL, f"the second snapshot has not repaired the table: {repaired}")
+    return outcome
+
+
+def check_replaced_column(case: Case) -> Outcome:
+    case.create_postgres("CREATE TABLE note (note_id int PRIMARY KEY, body text)", "INSERT INTO note VALUES (1, 'public')")
+    return find_leak(case, "SELECT (note_id, body) ON note", "ALTER TABLE note DROP body, ADD body text DEFAULT 'confidential'", "SELECT body FROM note")
+
+
+run_cases("new_snapshot_keeps_grants_of_reused_names", [check_column_name, check_table_name, check_swapped_tables, check_mysql_column_name,
+                                                        check_mysql_exchange, check_mysql_unseen_exchange, check_replaced_column],
+          worker_settings={"offset.flush.interval.ms": 1000})

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -62,6 +63,14 @@ final class MysqlTables {
             return new Table(databaseName, name, next, hasRows, problem);
         }
     }
+
+    /**
+     * The names after a statement, by the former {@link Table#formatId} of each table that it has affected.
+     *
+     * @param newIds those of the renamed tables
+     * @param columnNames see {@link StatementEffect#keptColumnNames}
+     */
+    record Renames(Map<String, String> newIds, Map<String, SequencedMap<String, String>> columnNames) {}
 
     private final DebeziumSettings settings;
 
@@ -178,11 +187,9 @@ final class MysqlTables {
 
     /**
      * {@code payload} is that of a schema change record. {@code mirroredTables} has the tables that have had a record, by name.
-     * {@code hasFixedTimeZone} tells whether the server's time zone is known to have no repeated hours. Returns the new {@link Table#formatId}
-     * of each renamed table, by its former one.
+     * {@code hasFixedTimeZone} tells whether the server's time zone is known to have no repeated hours.
      */
-    Map<String, String> applyStatement(
-            JsonNode payload, boolean hasFixedTimeZone, Map<String, PublishedTable> mirroredTables) {
+    Renames applyStatement(JsonNode payload, boolean hasFixedTimeZone, Map<String, PublishedTable> mirroredTables) {
         String sql = payload.path("ddl").asText();
         String recordDatabaseName = payload.path("databaseName").asText();
         List<Table> reportedTables = listReportedTables(payload);
@@ -201,6 +208,7 @@ final class MysqlTables {
         boolean hasUnknownDefault = StatementEffect.mayMoveRowsTo(sql, recordDatabaseName);
         Map<String, TableTraits> traitsById = new HashMap<>();
         Map<String, String> newIds = new HashMap<>();
+        Map<String, SequencedMap<String, String>> columnNames = new HashMap<>();
         tablesByDatabase.forEach((databaseName, tablesByName) -> {
             Map<String, DeclaredTable> definitions = new HashMap<>();
             tablesByName.forEach((name, table) -> definitions.put(name, Objects.requireNonNull(table.definition)));
@@ -235,10 +243,13 @@ final class MysqlTables {
                     .forEach((oldName, name) -> newIds.put(
                             resolver.apply(oldName).formatId(),
                             resolver.apply(name).formatId()));
+            effect.keptColumnNames()
+                    .forEach((oldName, names) ->
+                            columnNames.put(resolver.apply(oldName).formatId(), names));
             applyEffect(effect, resolver, mirroredTables);
         });
         adoptDefinitions(payload, nameFolding, traitsById, mirroredTables);
-        return newIds;
+        return new Renames(newIds, columnNames);
     }
 
     /** Returns the folding that keeps the existing tables and {@code newTables} apart. */

@@ -226,13 +226,13 @@ final class MysqlTracker implements StreamTracker {
             return true;
         }
         if (statement.isSchemaChange()) {
-            Map<String, String> newIds = tables.applyStatement(
+            MysqlTables.Renames renames = tables.applyStatement(
                     statement.payload(),
                     !timeZoneNames.isEmpty() && timeZoneNames.stream().allMatch(SessionSettings::isFixedTimeZone),
                     mirror.getDefinitions());
             problemsByName = tables.listProblemsByName();
             mirror.followProblems();
-            mirror.followRenames(newIds);
+            mirror.followRenames(renames);
             return true;
         }
         String name = tables.findFilledName(statement.getShape());

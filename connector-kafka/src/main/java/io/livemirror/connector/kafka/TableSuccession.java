@@ -1,22 +1,27 @@
 package io.livemirror.connector.kafka;
 
 import io.livemirror.catalog.BindingRegistry;
+import io.livemirror.connector.runtime.schema.LostRenames;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Matches the tables from before a snapshot with those that it has, so that a renamed one keeps its policies, views and exclusions. A
  * table's {@link PublishedTable#membership} has its identity: PostgreSQL's OID, or MySQL's name after the renames in the stream.
- * For PostgreSQL, a NUL and {@code number=attnum} follow for each column.
+ * For PostgreSQL, a NUL and {@code number=attnum} follow for each column. MySQL's columns are in its {@link TableLineage}.
  */
 final class TableSuccession {
     /** The identity of a table that a snapshot has lacked. */
@@ -33,8 +38,45 @@ final class TableSuccession {
 
     private TableSuccession() {}
 
-    /** Returns the tables of {@code previous} by their present names, without their problems. {@code tracker} learns the ambiguous ones. */
+    /**
+     * Returns the tables of {@code saved} by their present names, without their problems. {@code tracker} learns the ambiguous ones.
+     * {@code dependsOnColumnNames} tests whether a saved table has a view, a column grant or an excluded column.
+     */
     static Map<String, PublishedTable> matchTables(
+            Map<String, PublishedTable> saved,
+            Snapshot snapshot,
+            StreamTracker tracker,
+            Predicate<PublishedTable> dependsOnColumnNames) {
+        long snapshotMillis = snapshot.scan().startMillis();
+        Map<String, PublishedTable> previous = new TreeMap<>(saved);
+        previous.replaceAll((_, table) -> rewindTable(table, snapshot));
+        Map<String, PublishedTable> tables = followNames(previous, snapshot, tracker);
+        Map<Integer, PublishedTable> savedByOid =
+                saved.values().stream().collect(Collectors.toMap(PublishedTable::oid, table -> table));
+        for (RecordShape shape : snapshot.shapes()) {
+            PublishedTable table = tables.get(shape.formatName());
+            if (table == null || !shape.isMysql()) {
+                continue;
+            }
+            PublishedTable old = Objects.requireNonNull(savedByOid.get(table.oid()));
+            TableLineage lineage = TableLineage.findLineage(old);
+            // An interrupted load has already matched the columns by name.
+            String problem = lineage != null && lineage.snapshotMillis() == snapshotMillis
+                    ? lineage.problem()
+                    : dependsOnColumnNames.test(old) ? describeLostRename(old, table, shape) : "";
+            if (!problem.isEmpty()) {
+                tracker.addProblem(shape.formatId(), problem);
+                tables.put(
+                        shape.formatName(),
+                        TableLineage.replaceLineage(
+                                table,
+                                TableLineage.getLineage(table, snapshotMillis).withProblem(problem)));
+            }
+        }
+        return tables;
+    }
+
+    private static Map<String, PublishedTable> followNames(
             Map<String, PublishedTable> previous, Snapshot snapshot, StreamTracker tracker) {
         Map<String, TableName> namesByIdentity = tracker.mapNamesByIdentity();
         Map<String, String> identitiesByName = new HashMap<>();
@@ -103,31 +145,111 @@ final class TableSuccession {
         return table.membership().split("\0", 2)[0];
     }
 
-    /** Gives the columns their present names, unless {@code identity} is another table's. One whose name they have taken is dropped. */
-    private static PublishedTable followColumns(PublishedTable old, String identity, StreamTracker tracker) {
-        Map<String, String> newNames = new HashMap<>();
-        if (getIdentity(old).equals(identity)) {
-            List<String> pairs = List.of(old.membership().split("\0", -1));
-            tracker.mapColumnNumbers(old.formatName())
-                    .forEach((name, attributeNumber) -> old.columns().stream()
-                            .filter(column -> pairs.contains(column.number() + "=" + attributeNumber))
-                            .forEach(column -> newNames.put(column.name(), name)));
+    static PublishedTable withMembership(PublishedTable table, String membership) {
+        return copyTable(table, new TableName(table.schemaName(), table.name()), membership, table.keyProblem());
+    }
+
+    /** Returns {@code table} with the renames of one statement of MySQL, which follows the snapshot that started at {@code snapshotMillis}. */
+    static PublishedTable recordRenames(PublishedTable table, MysqlTables.Renames renames, long snapshotMillis) {
+        SequencedMap<String, String> columnNames = renames.columnNames().get(table.membership());
+        String newId = renames.newIds().get(table.membership());
+        if (columnNames == null && newId == null) {
+            return table;
         }
-        List<PublishedColumn> columns = old.columns().stream()
-                .filter(column -> newNames.containsKey(column.name()) || !newNames.containsValue(column.name()))
-                .map(column -> PublishedColumn.createPlain(
-                        column.number(), newNames.getOrDefault(column.name(), column.name()), column.type(), null))
-                .toList();
+        TableLineage old = TableLineage.getLineage(table, snapshotMillis);
+        TableLineage lineage = columnNames == null ? old : old.applyStatement(columnNames);
+        if (newId == null
+                && List.copyOf(lineage.columnNames().entrySet())
+                        .equals(List.copyOf(old.columnNames().entrySet()))) {
+            return table;
+        }
+        return withMembership(TableLineage.replaceLineage(table, lineage), newId == null ? table.membership() : newId);
+    }
+
+    /** Undoes the renames that follow {@code snapshot}, if that is loaded a second time. */
+    private static PublishedTable rewindTable(PublishedTable table, Snapshot snapshot) {
+        TableLineage lineage = TableLineage.findLineage(table);
+        if (lineage == null || lineage.snapshotMillis() < snapshot.scan().startMillis()) {
+            return table;
+        }
+        return TableLineage.replaceLineage(withMembership(table, lineage.identity()), null);
+    }
+
+    /** Gives the columns their present names, unless {@code identity} is another table's. */
+    private static PublishedTable followColumns(PublishedTable old, String identity, StreamTracker tracker) {
+        PublishedTable table = old;
+        TableLineage lineage = TableLineage.findLineage(old);
+        if (getIdentity(old).equals(identity)) {
+            table = lineage == null
+                    ? renameColumns(old, mapPostgresNames(old, tracker))
+                    : renameColumns(old, lineage.columnNames());
+        }
+        return withMembership(TableLineage.replaceLineage(table, null), formatMembership(table, identity, tracker));
+    }
+
+    /** Returns the present name of each column, by mirrored name. It omits one that was dropped, if another has its name. */
+    private static SequencedMap<String, String> mapPostgresNames(PublishedTable old, StreamTracker tracker) {
+        List<String> pairs = List.of(old.membership().split("\0", -1));
+        Map<String, Integer> attributeNumbers = tracker.mapColumnNumbers(old.formatName());
+        SequencedMap<String, String> names = new LinkedHashMap<>();
+        for (PublishedColumn column : old.columns()) {
+            attributeNumbers.forEach((name, attributeNumber) -> {
+                if (pairs.contains(column.number() + "=" + attributeNumber)) {
+                    names.put(column.name(), name);
+                }
+            });
+            if (!attributeNumbers.containsKey(column.name())
+                    || pairs.stream().skip(1).noneMatch(pair -> pair.startsWith(column.number() + "="))) {
+                names.putIfAbsent(column.name(), column.name());
+            }
+        }
+        return names;
+    }
+
+    /**
+     * A column that {@code newNames} lacks was dropped. Unless a renamed one has its name, it gets a new number, so that a later column of
+     * that name counts as another one.
+     */
+    private static PublishedTable renameColumns(PublishedTable old, SequencedMap<String, String> newNames) {
+        Map<String, PublishedColumn> columns = new LinkedHashMap<>();
+        newNames.forEach((oldName, name) -> old.columns().stream()
+                .filter(column -> column.name().equals(oldName))
+                .forEach(column -> columns.merge(
+                        name,
+                        PublishedColumn.createPlain(column.number(), name, column.type(), null),
+                        (first, second) -> name.equals(oldName) ? first : second)));
+        int maxNumber = old.maxColumnNumber();
+        for (PublishedColumn column : old.columns()) {
+            if (!newNames.containsKey(column.name()) && !columns.containsKey(column.name())) {
+                columns.put(
+                        column.name(), PublishedColumn.createPlain(++maxNumber, column.name(), column.type(), null));
+            }
+        }
         List<String> keyNames = old.keyNames().stream()
                 .map(name -> newNames.getOrDefault(name, name))
                 .toList();
-        PublishedTable table = TopicTables.createTable(
-                old, columns, keyNames, old.keyProblem(), old.unpublishedNames(), old.versions());
-        return copyTable(
-                table,
-                new TableName(old.schemaName(), old.name()),
-                formatMembership(table, identity, tracker),
-                old.keyProblem());
+        return TopicTables.createTable(
+                old, List.copyOf(columns.values()), keyNames, old.keyProblem(), old.unpublishedNames(), old.versions());
+    }
+
+    /**
+     * The snapshot of MySQL skips the statements that the source has not applied. Returns why they can have given a name of
+     * {@code table} to another column, or an empty text. {@code table} has followed the known renames of {@code old}.
+     */
+    private static String describeLostRename(PublishedTable old, PublishedTable table, RecordShape shape) {
+        List<PublishedColumn> keptColumns = table.columns().stream()
+                .filter(column -> old.findColumn(column.number()) != null)
+                .toList();
+        List<PublishedColumn> columns = shape.columns().values().stream()
+                .map(column -> PublishedColumn.createPlain(0, column.name(), column.type(), null))
+                .toList();
+        String rename = LostRenames.findRenamedColumn(
+                TopicTables.createTable(table, keptColumns, table.keyNames(), null, List.of(), Map.of()),
+                TopicTables.createTable(table, columns, shape.keyNames(), null, List.of(), Map.of()));
+        return rename == null
+                ? ""
+                : "has changed before its snapshot, and its %s; check the grants and views of the table. To match its columns by name, %s"
+                        .formatted(rename, Remedies.NEW_SNAPSHOT);
     }
 
     /** A table that has no key keeps its problem, because a snapshot without its rows does not show that it has one now. */

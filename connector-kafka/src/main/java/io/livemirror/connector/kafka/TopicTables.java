@@ -1,7 +1,9 @@
 package io.livemirror.connector.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.TableBinding;
+import io.livemirror.connector.runtime.schema.LostRenames;
 import io.livemirror.connector.runtime.session.ConnectorContext;
 import io.livemirror.connector.runtime.session.FollowedTable;
 import io.livemirror.connector.runtime.session.FollowedTables;
@@ -45,6 +47,10 @@ final class TopicTables {
     private final StreamTracker tracker;
     private final SnapshotRefusals refusals;
     private final boolean hasOwnPlaceholder;
+
+    /** The start of the snapshot that the session loads or continues. */
+    private final long snapshotMillis;
+
     private final Map<String, PublishedTable> definitions = new TreeMap<>();
     private final IdentityHashMap<RecordShape, Target> targets = new IdentityHashMap<>();
     private final Map<String, String> problemsByName = new ConcurrentSkipListMap<>();
@@ -71,7 +77,9 @@ final class TopicTables {
             FollowedTables tables,
             StreamTracker tracker,
             DebeziumSettings settings,
+            long snapshotMillis,
             @Nullable Snapshot snapshot) {
+        this.snapshotMillis = snapshotMillis;
         hasOwnPlaceholder = settings.hasOwnPlaceholder();
         this.tracker = tracker;
         failedNames = tracker.getProblemsByName().keySet();
@@ -85,7 +93,8 @@ final class TopicTables {
             return;
         }
         // A table without rows has no record in the snapshot that would end its failure.
-        Map<String, PublishedTable> matched = TableSuccession.matchTables(definitions, snapshot, tracker);
+        Map<String, PublishedTable> matched =
+                TableSuccession.matchTables(definitions, snapshot, tracker, this::dependsOnColumnNames);
         definitions.clear();
         definitions.putAll(matched);
         for (RecordShape shape : snapshot.shapes()) {
@@ -158,13 +167,23 @@ final class TopicTables {
         return definition == null ? List.of() : tables.findTables(definition.oid());
     }
 
-    /** Records MySQL's renames, which have failed their tables. The next snapshot follows them. */
-    void followRenames(Map<String, String> newIds) {
-        if (definitions.values().stream().anyMatch(old -> newIds.containsKey(old.membership()))) {
-            definitions.replaceAll(
-                    (_, old) -> withMembership(old, newIds.getOrDefault(old.membership(), old.membership())));
+    /** Records MySQL's renames. The next snapshot follows them. */
+    void followRenames(MysqlTables.Renames renames) {
+        Map<String, PublishedTable> previous = Map.copyOf(definitions);
+        definitions.replaceAll((_, old) -> TableSuccession.recordRenames(old, renames, snapshotMillis));
+        if (!definitions.equals(previous)) {
             reconcileTables();
         }
+    }
+
+    private boolean dependsOnColumnNames(PublishedTable table) {
+        Catalog catalog = context.catalogs().getCatalog();
+        return catalog.bindings().origins().entrySet().stream().anyMatch(entry -> {
+            TableBinding binding = entry.getValue().findBinding(context.sourceId());
+            return binding != null
+                    && binding.name().equals(table.formatName())
+                    && LostRenames.dependsOnColumnNames(catalog, entry.getKey());
+        });
     }
 
     /** Applies MySQL's TRUNCATE of the table {@code name}, which has committed before {@code micros}. */
@@ -468,15 +487,19 @@ final class TopicTables {
             problem = "had a migration that can have given the name of column \"%s\" to another column; %s"
                     .formatted(reusedName, Remedies.NEW_SNAPSHOT);
         }
+        if (problem != null && !isFirst && old.hasPublishedKey()) {
+            // The next snapshot needs the former columns to follow their renames.
+            return createTable(old, old.columns(), old.keyNames(), problem, old.unpublishedNames(), old.versions());
+        }
         PublishedTable table = createTable(old, columns, shape.keyNames(), problem, omittedNames, shape.listVersions());
+        TableLineage lineage = TableLineage.findLineage(old);
+        if (lineage != null) {
+            table = TableLineage.replaceLineage(table, isFirst ? lineage.withColumnsOf(table) : lineage);
+        }
         return isFirst
-                ? withMembership(table, TableSuccession.formatMembership(table, tracker.findIdentity(shape), tracker))
+                ? TableSuccession.withMembership(
+                        table, TableSuccession.formatMembership(table, tracker.findIdentity(shape), tracker))
                 : table;
-    }
-
-    private static PublishedTable withMembership(PublishedTable table, String membership) {
-        return TableSuccession.copyTable(
-                table, new TableSuccession.TableName(table.schemaName(), table.name()), membership, table.keyProblem());
     }
 
     /** The catalog can have followed a dropped or widened column whose transaction was not saved. Reverting that would discard rows. */

@@ -117,7 +117,7 @@ final class TransactionMerger {
         this.tracker = tracker;
         this.start = start;
         this.snapshot = snapshot;
-        topicTables = new TopicTables(context, tables, tracker, settings, snapshot);
+        topicTables = new TopicTables(context, tables, tracker, settings, start.runStartMillis(), snapshot);
         auditor = new RestartAuditor(cluster, scope);
         delivery = new DeliveryProof(cluster.findConnectClient(), settings.getValue("name"));
         offset = tables.log.getPosition().offset();

@@ -110,7 +110,7 @@ class MysqlTablesTest {
     }
 
     /** The first column is the key. */
-    private static RecordShape createShape(String name, String... columnNames) {
+    static RecordShape createShape(String name, String... columnNames) {
         List<Map<String, Object>> fields = Stream.of(columnNames)
                 .map(columnName -> Map.of(
                         "field",

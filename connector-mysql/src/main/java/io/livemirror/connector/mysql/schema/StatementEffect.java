@@ -2,10 +2,12 @@ package io.livemirror.connector.mysql.schema;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -13,7 +15,7 @@ import java.util.stream.Collectors;
 
 /**
  * What one statement does to the rows of {@link DeclaredTable}s, according to {@link DdlInterpreter}. Names of tables are folded, and
- * those of columns are in lower case.
+ * those in {@code newColumnNames} are in lower case.
  *
  * @param affectedNames the tables that the statement names or can reach
  * @param removedNames the tables that no longer exist under their names
@@ -22,6 +24,7 @@ import java.util.stream.Collectors;
  * @param newColumnNames by table, the names that now denote another column than before
  * @param traitsByName those of the altered and the renamed tables, by new name
  * @param newNames those of the renamed tables, by former name
+ * @param keptColumnNames by former name of an affected table, the new name of each column that it keeps, by former name and in the new order
  */
 public record StatementEffect(
         Set<String> affectedNames,
@@ -30,7 +33,8 @@ public record StatementEffect(
         Set<String> filledNames,
         Map<String, Set<String>> newColumnNames,
         Map<String, TableTraits> traitsByName,
-        Map<String, String> newNames) {
+        Map<String, String> newNames,
+        Map<String, SequencedMap<String, String>> keptColumnNames) {
     /** MySQL's default, STRICT_TRANS_TABLES. The text of a statement lacks its session's mode. */
     private static final SqlMode DEFAULT_MODE = new SqlMode(1 << 21);
 
@@ -72,6 +76,7 @@ public record StatementEffect(
         Map<String, Set<String>> newColumnNames = new HashMap<>();
         Map<String, TableTraits> traitsByName = new HashMap<>();
         Map<String, String> newNames = new HashMap<>();
+        Map<String, SequencedMap<String, String>> keptColumnNames = new HashMap<>();
         after.forEach((name, table) -> {
             MysqlTable old = Objects.requireNonNull(beforeById.get(table.id()));
             if (!old.name().equals(name)) {
@@ -84,6 +89,7 @@ public record StatementEffect(
                 newColumnNames.put(name, listNewColumnNames(old, table));
             }
             if (affectedNames.contains(old.name())) {
+                keptColumnNames.put(old.name(), mapKeptColumnNames(old, table));
                 ReportedAlteration alteration =
                         new ReportedAlteration(Objects.requireNonNull(tablesByName.get(old.name())), sql);
                 traitsByName.put(name, alteration.buildTraits());
@@ -98,7 +104,14 @@ public record StatementEffect(
                 .filter(name -> !after.containsKey(name) && (affectedNames.isEmpty() || affectedNames.contains(name)))
                 .collect(Collectors.toSet());
         return new StatementEffect(
-                affectedNames, removedNames, changedNames, filledNames, newColumnNames, traitsByName, newNames);
+                affectedNames,
+                removedNames,
+                changedNames,
+                filledNames,
+                newColumnNames,
+                traitsByName,
+                newNames,
+                keptColumnNames);
     }
 
     /** Returns whether {@code sql} declares a foreign key with CASCADE or SET NULL, whose changes the binary log omits. */
@@ -160,6 +173,16 @@ public record StatementEffect(
                                 && other.name().equalsIgnoreCase(column.name())))
                 .map(column -> column.name().toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());
+    }
+
+    private static SequencedMap<String, String> mapKeptColumnNames(MysqlTable old, MysqlTable table) {
+        SequencedMap<String, String> names = new LinkedHashMap<>();
+        for (MysqlColumn column : table.columns()) {
+            old.columns().stream()
+                    .filter(other -> other.number() == column.number())
+                    .forEach(other -> names.put(other.name(), column.name()));
+        }
+        return names;
     }
 
     static SqlTokens parseTokens(String sql) {

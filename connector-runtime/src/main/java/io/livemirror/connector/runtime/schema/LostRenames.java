@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Without the log since its last definitions, a database without OIDs is matched by name. This fails each table in which renames and
  * drops can have put other data under a grant or a view, until RELOAD TABLE confirms the match (journal/bugs/access39-lost-log-hides-renames.md).
  */
-final class LostRenames {
+public final class LostRenames {
     private static final String REMEDY =
             " in a part of the log that is purged or has diverged; check the grants and views of the table, and run ALTER SOURCE ... RELOAD TABLE to match it by name";
 
@@ -48,9 +48,11 @@ final class LostRenames {
         if (problem == null) {
             problem = findRenamedTable(namesake);
         }
-        return problem == null && namesake != null && dependsOnColumnNames()
-                ? findRenamedColumn(namesake.source())
-                : problem;
+        if (problem != null || namesake == null || !dependsOnColumnNames(catalog, tableId)) {
+            return problem;
+        }
+        String rename = findRenamedColumn(namesake.source(), table);
+        return rename == null ? null : "its " + rename + REMEDY;
     }
 
     private @Nullable String findUnconfirmedProblem(TableMapping mapping) {
@@ -86,8 +88,11 @@ final class LostRenames {
         return null;
     }
 
-    /** A renamed column keeps its type and position, and leaves its former name missing or out of order. */
-    private @Nullable String findRenamedColumn(PublishedTable former) {
+    /**
+     * Describes a column of {@code table} that can be another one of {@code former}, or returns null. A renamed column keeps its type and
+     * position, and leaves its former name missing or out of order.
+     */
+    public static @Nullable String findRenamedColumn(PublishedTable former, PublishedTable table) {
         List<PublishedColumn> columns = listCommonColumns(table, former);
         List<PublishedColumn> keptColumns = listCommonColumns(former, table);
         for (int index = 0; index < columns.size(); index++) {
@@ -98,8 +103,7 @@ final class LostRenames {
                         && table.keyNames().contains(column.name())
                                 == former.keyNames().contains(other.name())
                         && (other.equals(keptColumns.get(index)) || !keptColumns.contains(other))) {
-                    return "its column \"%s\" can have been renamed from \"%s\"%s"
-                            .formatted(column.name(), other.name(), REMEDY);
+                    return "column \"%s\" can have been renamed from \"%s\"".formatted(column.name(), other.name());
                 }
             }
         }
@@ -107,7 +111,7 @@ final class LostRenames {
     }
 
     /** A policy is a view too. */
-    private boolean dependsOnColumnNames() {
+    public static boolean dependsOnColumnNames(Catalog catalog, int tableId) {
         return !catalog.bindings().getOrigin(tableId).excludedColumnNames().isEmpty()
                 || catalog.views().values().stream()
                         .anyMatch(view -> view.referencedRelationIds().contains(tableId))
