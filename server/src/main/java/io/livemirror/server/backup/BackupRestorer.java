@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +70,10 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
         long byteCount = ObjectCopier.runInParallel(missingKeys, key -> copyObject(backup, key)).values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
-        for (Map.Entry<String, byte[]> object : manifest.smallObjects().entrySet()) {
+        Map<String, byte[]> smallObjects = new TreeMap<>(manifest.smallObjects());
+        catalog.snapshots()
+                .forEach(snapshot -> smallObjects.remove(SnapshotDefinitions.formatBackupMarkerKey(snapshot)));
+        for (Map.Entry<String, byte[]> object : smallObjects.entrySet()) {
             target.put(object.getKey(), MemorySegment.ofArray(object.getValue()));
         }
         for (int sourceId : Holds.groupBySourceId(keys).keySet()) {
