@@ -4,6 +4,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 [scripts.tsv](../tools/repro/scripts.tsv). These are the decisions and measurements:
 
 - [The failures that were suspected in 0.5.0](suspected-in-0.5.0.md)
+- [Runs of the scripts and seeded histories after 0.5.0](seeded-runs-after-0.5.0.md)
 - [The scripts, seeds and archive of release 0.5.0](decisions/release-checks-0.5.0.md)
 - [Aggregate cache](decisions/aggregate-cache.md)
 - [Tests with lowered thresholds](decisions/lowered-thresholds.md)
