@@ -65,6 +65,13 @@ public final class EnumColumns {
             renames.keySet()
                     .removeAll(ReusedLabels.findRenames(before, table.id(), column.id())
                             .keySet());
+            // If a lagging source has only now gained the label, the stored one already stands for the later value.
+            Set<List<String>> definitions =
+                    ReusedLabels.listDefinitions(before, before.bindings().getOrigin(table.id()), column.id());
+            renames.entrySet()
+                    .removeIf(rename -> definitions.stream()
+                            .anyMatch(
+                                    labels -> labels.contains(rename.getKey()) && labels.contains(rename.getValue())));
             int index = previous == null || renames.isEmpty() ? -1 : previous.findColumnIndex(column.id());
             if (previous != null
                     && index >= 0

@@ -117,7 +117,7 @@ public final class ReusedLabels {
     }
 
     /** Returns the labels of the column's enum on each source that can still migrate. */
-    private static Set<List<String>> listDefinitions(Catalog catalog, TableOrigin origin, int columnId) {
+    static Set<List<String>> listDefinitions(Catalog catalog, TableOrigin origin, int columnId) {
         Set<List<String>> definitions = new HashSet<>();
         for (TableOrigin.Group group : origin.groups()) {
             TableBinding.Column column = group.binding().findColumn(columnId);

@@ -176,6 +176,20 @@ class SavedTableTest extends TwoShardTestBase {
     }
 
     @Test
+    void copyKeepsAReusedLabelThatALaggingShardGainsLater() throws Exception {
+        mirrorShards(CREATE_PARCELS);
+        String[] laterRenames = {
+            "ALTER TYPE status RENAME VALUE 'new' TO 'done'", "ALTER TYPE status RENAME VALUE 'delivered' TO 'closed'"
+        };
+        migrateShard(shard, RENAME_DONE);
+        migrateShard(shard, laterRenames);
+        migrateShard(second, RENAME_DONE);
+        cluster.execute("CREATE SCHEMA w AUTHORIZATION livemirror; CREATE TABLE w.saved AS TABLE parcel");
+        migrateShard(second, laterRenames);
+        assertThat(cluster.queryRows(SAVED_LABELS)).containsExactly("1|done", "1|done", "2|closed", "2|closed");
+    }
+
+    @Test
     void copyRefusesAValueOfAnOpaqueType() throws Exception {
         mirrorShards("CREATE TABLE device (id int PRIMARY KEY, address macaddr)");
         try (Connection connection = cluster.connect(1)) {
