@@ -14,3 +14,5 @@ A new test showed the reverse: `SELECT (SELECT set_config(...)) FROM t` changed 
 **Cost.** An expression that reads such a subquery runs on the session's node.
 
 **Test.** `SetConfigTest.readsSettingsInTheOrderOfEvaluation`, whose expected rows are those of PostgreSQL 18.
+
+An independent test found that this fix refused `IN` with an untyped constant and a subquery that returns arrays. The subquery's type now decides whether it stays a join.

@@ -57,6 +57,7 @@ class SetConfigTest extends ServerTestBase {
                 SELECT n FROM generate_series(1, 3) n LIMIT (SELECT set_config('a.b', '2', true))::int -> 1;2 -> 2
                 SELECT n, (SELECT set_config('a.b', '2', true)), count(*) FROM generate_series(1, 1) n GROUP BY 1, 2 -> 1|2|1 -> 2
                 SELECT n FROM generate_series(1, 3) n WHERE n::text IN (SELECT set_config('a.b', '2', true)) -> 2 -> 2
+                SELECT '{2}' IN (SELECT ARRAY[set_config('a.b', '2', true)]) -> t -> 2
                 WITH c AS (SELECT '2' v) SELECT (SELECT set_config('a.b', v, true) FROM c) -> 2 -> 2
                 SELECT count(*) FROM (SELECT 'x' IN (SELECT set_config('a.b', '2', true)) FROM generate_series(1, 0)) q -> 0 -> 1
                 SELECT EXISTS (SELECT (SELECT set_config('a.b', '2', true))) -> t -> 1

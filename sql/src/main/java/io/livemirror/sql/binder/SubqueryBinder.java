@@ -74,7 +74,7 @@ final class SubqueryBinder {
         }
         // A join would not defer its side effects.
         boolean needsArray = operands.size() == 1
-                && operands.getFirst().type().kind() != TypeKind.ARRAY
+                && getOnlyColumn(query).type().kind() != TypeKind.ARRAY
                 && hasSideEffect(query.plan())
                 && query.plan().getFreeColumns().isEmpty();
         if (comparison.symbol().equals(comparison.isAll() ? "<>" : "=") && !needsArray) {
