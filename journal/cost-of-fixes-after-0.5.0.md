@@ -1,6 +1,6 @@
 # The cost of the fixes after 0.5.0
 
-4573d122 (0.5.0) and dc6253c5 ran alternately on one 32-core machine. The tables have every run, in order.
+In each comparison, 4573d122 (0.5.0) and a later commit ran alternately on one 32-core machine. The tables have every run, in order.
 
 ## The default benchmark
 
@@ -41,6 +41,35 @@ No answer was wrong. The host was contended in all but the last run, which would
 | --- | --- | --- | --- | --- |
 | 4573d122 | 134 (failed), 40, 43 | 11.6, 12.4, 12.7 | 19 (the shards missed the rate), 22, 15 | 29.2, 29.7, 23.5 |
 | f001ead1 | 41, 40, 38 | 13.2, 12.3, 9.9 | 21, 19, 16 | 30.2, 28.9, 26.7 |
+
+In 16dc58c9, the PostgreSQL stream reads one message ahead. With the same command, every run held the rate, without an error or a wrong answer.
+Its medians of p99 lag and CPU time, 40 ms and 10.6 s, compare with 38 ms and 11.1 s.
+
+| Build | Passed | Lag p50 / p99, ms | Dashboard p99, ms | CPU s per million changes | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- |
+| 4573d122 | no | 21.8 / 145.8 | 20 | 13.6 | 16 |
+| 16dc58c9 | yes | 21.9 / 46.7 | 17 | 12.8 | 11 |
+| 4573d122 | yes | 22.7 / 38.2 | 13 | 11.1 | 4 |
+| 16dc58c9 | yes | 19.9 / 39.8 | 13 | 10.6 | 0 |
+| 4573d122 | yes | 22.0 / 37.9 | 16 | 10.7 | 0 |
+| 16dc58c9 | yes | 18.6 / 34.0 | 13 | 10.2 | 0 |
+
+## A node's restart under load
+
+`bench --scenario restart --rate 1800000 --duration 100s --memory 16g` kills one of three nodes and starts it again. In 9af851fe, restores run at a higher priority.
+The time until ready runs from the node's first unanswered poll of `/health/ready` to its next status 200, with four polls a second.
+
+| Build | Passed | Ready, s | Lag p99 in each 10 s after the kill, ms | Recovery, s | Lowest saved rate in 10 s, M changes/s | Refusals outside the recovery | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4573d122 | no | 15.3 | 87, 89, 59 | never | 1.79 | 25 | 458 |
+| 9af851fe | yes | 9.4 | 49.5, 37, 46 | 0 | 1.80 | 10 | 24 |
+| 4573d122 | no | not captured | 289, 35, 53 | 28 | 1.78 | 187 | 227 |
+| 9af851fe | yes | 9.4 | 43, 25, 28 | 0 | 1.80 | 1 | 2 |
+| 4573d122 | yes | 11.6 | 40, 29, 27 | 0 | 1.80 | 1 | 1 |
+| 9af851fe | yes | 10.4 | 42, 27, 29 | 0 | 1.80 | 4 | 1 |
+
+No sender met backpressure, no answer was wrong, and dashboards were fresh after 1.0 to 1.3 s. The first run had 1,171 errors in its warm-up, with a median lag of 5 s.
+Both failed runs had a contended host and exceeded 50 ms before the kill, so only the last pair compares the builds.
 
 ## Other costs
 
