@@ -32,6 +32,23 @@ f001ead1 also has a clock reading per batch in the sender, and two atomic update
 | 4573d122 | 18.1 / 26.7 | 0 | 11 / 28 | 59 / 392 | 1.67 | 5.28 |
 | f001ead1 | 18.3 / 28.3 | 1 | 11 / 35 | 61 / 436 | 1.66 | 5.47 |
 
+## The same after the change of query admission
+
+Every run held the rate, without an error or a wrong answer in the measurement.
+
+| Build | Passed | Lag p50 / p99, ms | Refusals | Probe p99, ms | Dashboard p50 / p99, ms | Analyst p50 / p99, ms | CPU s per million changes | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4573d122 | yes | 17.7 / 26.1 | 0 | 10.8 | 12 / 33 | 62 / 448 | 5.55 | 30 |
+| e89c0ab8 | yes | 16.9 / 26.5 | 0 | 9.7 | 11 / 29 | 62 / 421 | 5.61 | 3 |
+| 4573d122 | yes | 16.8 / 24.6 | 3 | 9.2 | 10 / 29 | 53 / 416 | 5.08 | 4 |
+| e89c0ab8 | yes | 17.5 / 25.3 | 0 | 9.8 | 11 / 26 | 56 / 388 | 4.99 | 1 |
+| 4573d122 | yes | 17.3 / 24.7 | 0 | 9.6 | 10 / 26 | 52 / 403 | 5.06 | 8 |
+| e89c0ab8 | no | 19.2 / 62.5 | 127 | 22.7 | 12 / refused | 67 / 560 | 5.55 | 286 |
+
+The last run exceeded 50 ms only in its final 50 s. Its host was contended, but the time of that contention was not recorded.
+In the first 10 s of the warm-up, the first run had two errors, and the fourth and fifth had p99 lags of 53 and 50 s, which were not examined.
+`--scenario source-down` was not run at this rate.
+
 ## Database sources
 
 `mirror-local-shards 4 --rows 100000 --warm-up 15s --duration 25s`, at 73,000 changes a second per PostgreSQL shard and 25,000 per MySQL shard, with their logs in memory.
