@@ -12,7 +12,7 @@ These shared a machine with other clusters, at a load average of 70 to 190 on 32
 | `storage/erasure_history.py` on a directory, seeds 8101 and 8104 | a2fc4625 and d6ced942 | No value remained in 151 and 50 rounds. The first run ended when another test sent `SIGTERM` to a node, by a reused process id. |
 | The same on S3, seeds 8102 and 8103 | a2fc4625 | No value remained in 131 and 80 rounds. The first run was stopped to free the machine. |
 | `LoweredThresholdTest`, seeds 8101 to 8120 | 3b8ca4f3 | No wrong answer. **Seed 8113 failed** its check of the code paths: in 12 rounds, no background refresh met a truncated source before a query did. That order depends on timing; the same seed reached it in a second run. |
-| `kafka/random_transfer_history.py` and `random_postgres_ddl_history.py`, seed 8101 | c802b693 | Passed. Nine more seeds were planned. |
+| `kafka/random_transfer_history.py` and `random_postgres_ddl_history.py`, seeds 8101 to 8110 | c802b693 for the first, then ddb57d51 | All 20 passed. Only the second script has random DDL, so MySQL had none. |
 | `postgres/random_deferred_ddl.py --seed 8101`, and `random_ddl_transactions.py` | d6ced942 and b04b1876 | Passed |
 | `operator/upgrade_with_all_source_kinds.py` | 389b6afc | Passed, with the restores of both releases' backups. With `--s3`, it was stopped after three of four nodes. |
 | `log/combined_fault_history.py`: TLS, power losses, clock steps, and faults of disks and S3 | 389b6afc | No wrong answer in about 25 minutes. Two runs passed, one ended on a race of its checker, and two were stopped at [HANG32](bugs/hang32-stalled-store-keeps-query-slots.md). |
