@@ -1,7 +1,9 @@
 """A client that commits a generated change log to a source's database, and records the commit times."""
 
 import json
+import re
 from contextlib import suppress
+from pathlib import Path
 
 from event_log import get_time
 from local_cluster import wait_until
@@ -9,10 +11,8 @@ from model import DEFAULT_PRIORITY
 from sender import Sender
 from sql_connection import CONNECTION_LOST
 
-HEARTBEAT_TABLE_SQL = (
-    "CREATE TABLE heartbeat (beat_id integer PRIMARY KEY, beat_count bigint); INSERT INTO heartbeat VALUES (1, 0)"
-)
-HEARTBEAT_SQL = "UPDATE heartbeat SET beat_count = beat_count + 1"
+KAFKA_MANUAL = (Path(__file__).resolve().parents[2] / "docs/kafka.md").read_text()
+HEARTBEAT_TABLE_SQL, HEARTBEAT_SQL = re.findall(r"(CREATE TABLE heartbeat .*?);\n(.*?);\n", KAFKA_MANUAL, re.DOTALL)[0]
 HEARTBEAT_INTERVAL_MICROSECONDS = 5_000
 
 
