@@ -60,6 +60,8 @@ def print_summary(history):
         print(f"{event_type} by SQLSTATE:", dict(Counter(event["sqlstate"] for event in history.events[event_type])))
     if history.named_snapshots:
         print("named snapshots:", dict(Counter(event["state"] for event in history.events["named_snapshot"])))
+    for snapshot in (event for event in history.events["named_snapshot"] if event["error"]):
+        print(f"{snapshot['state']} snapshot in phases={history.get_phase_names(snapshot)}: {snapshot['error']}")
     for repair in (event for event in history.events["new_snapshot"] if event["errors"]):
         print("Kafka sources that needed a new snapshot:", repair["errors"])
     print("errors:", dict(Counter(query["sqlstate"] for query in history.events["query"] if query["sqlstate"])))

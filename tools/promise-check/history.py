@@ -114,6 +114,13 @@ class History:
         )
         return [outage for outage in self.events["outage"] if recovery_time < outage["time"] <= end_time]
 
+    def may_have_lost_snapshot(self, snapshot, end_time):
+        """Returns whether the snapshot was first seen ready between a copy and its put-back before end_time."""
+        return any(
+            put_back["copy_time"] < snapshot["time"] < put_back["time"] < end_time
+            for put_back in self.events["put_back"]
+        )
+
     def get_reloaded_kafka_sources(self, event):
         """Returns the sources that got a new snapshot from Debezium in one of the event's phases."""
         return [

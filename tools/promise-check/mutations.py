@@ -2,7 +2,7 @@
 
 from datetime import timedelta
 
-from history import EPOCH, get_snapshot
+from history import EPOCH, History, get_snapshot
 import feature_promises
 import promises
 
@@ -15,6 +15,18 @@ def shift_snapshot(query, microseconds):
 def increment_last_value(query):
     *rows, last_row = query["rows"]
     return {"rows": [*rows, [*last_row[:-1], str(int(last_row[-1]) + 1)]]}
+
+
+def replace_state(listing, name, state):
+    return {"rows": [[name, state, None] if row[0] == name else row for row in listing["rows"]]}
+
+
+def add_write(read, write_id):
+    return {"rows": [*read["rows"], [str(write_id), "3"]], "head_count": read["head_count"] + 1}
+
+
+def remove_write(read, write_id):
+    return {"rows": [row for row in read["rows"] if row[0] != str(write_id)], "head_count": read["head_count"] - 1}
 
 
 def select_answers(**fields):
@@ -157,7 +169,15 @@ FEATURE_MUTATIONS = {
             ("a write that is visible before its COMMIT", lambda e: {"send_time": 0, "time": 0}),
         ]
     ]
-    + [("a wrong saved row", promises.check_exact_prefix, select_answers(role="table_writer"), increment_last_value)],
+    + [("a wrong saved row", promises.check_exact_prefix, select_answers(role="table_writer"), increment_last_value)]
+    + [
+        (
+            "an unconfirmed commit without an outage",
+            promises.check_errors,
+            select_events("table_write", sqlstate=None),
+            lambda e: {"sqlstate": "08007", "message": "the change is stored", "send_time": 1, "time": 2},
+        )
+    ],
     "named_snapshots": [
         (description, check, select_answers(role="stored_results", name="counters"), get_fields)
         for description, check, get_fields in [
@@ -165,6 +185,14 @@ FEATURE_MUTATIONS = {
             ("a lost named snapshot", feature_promises.check_named_snapshots, lambda e: {"sqlstate": "42704"}),
             ("a changed named snapshot", promises.check_exact_prefix, increment_last_value),
         ]
+    ]
+    + [
+        (
+            "the failure of the first named snapshot",
+            feature_promises.check_snapshot_states,
+            select_events("snapshot_states"),
+            lambda e: replace_state(e, min(name for name, state, _ in e["rows"] if state != "failed"), "failed"),
+        )
     ],
 }
 NEW_SNAPSHOT_MUTATION = (
@@ -189,6 +217,45 @@ def create_source_mutation(source):
     return f"an old counter of {source}", promises.check_exact_prefix, select_answers(role="probe"), decrement_counter
 
 
+def create_put_back_mutations(history):
+    """Falsifies the first events after the last put-back, with the writes and snapshots that are nearest to its copy."""
+    put_back = history.events["put_back"][-1]
+
+    def select_first(event_type, **fields):
+        events = filter(select_events(event_type, **fields), history.events[event_type])
+        first = next((event for event in events if event.get("send_time", event["time"]) > put_back["time"]), None)
+        return lambda event: event is first
+
+    missing_object = {"sqlstate": "XX001", "message": "an object is missing from the object store"}
+    if "writable_tables" in history.features:
+        writes = [write for write in history.events["table_write"] if write["commit_time"] and not write["sqlstate"]]
+        copied_id = [write["parameter"] for write in writes if write["time"] < put_back["copy_time"]][-1]
+        lost_id = next(write["parameter"] for write in writes if write["commit_time"] > put_back["copy_time"])
+        check, is_first_read = feature_promises.check_writable_tables, select_first("table_read", sqlstate=None)
+        yield "the loss of the copy's last write", check, is_first_read, lambda e: remove_write(e, copied_id)
+        yield "a write that followed the copy", check, is_first_read, lambda e: add_write(e, lost_id)
+        yield "a missing file of a writable table", promises.check_errors, is_first_read, lambda e: missing_object
+    if "named_snapshots" in history.features:
+        lost_name = feature_promises.list_lost_snapshots(history, put_back)[-1]
+        yield (
+            "a ready snapshot that followed the copy",
+            feature_promises.check_snapshot_states,
+            select_first("snapshot_states"),
+            lambda e: replace_state(e, lost_name, "ready"),
+        )
+        is_first_read = select_first("query", role="stored_results", sqlstate=None)
+        yield "a missing file of a named snapshot", promises.check_errors, is_first_read, lambda e: missing_object
+        yield (
+            "the refusal of a snapshot that the copy has",
+            feature_promises.check_named_snapshots,
+            is_first_read,
+            lambda e: {"sqlstate": "55000", "message": "it followed the copy of object_store that was put back"},
+        )
+    if {"writable_tables", "named_snapshots"} & set(history.features):
+        check = feature_promises.check_put_back_report
+        yield "an empty report of a put-back", check, select_first("recovery_report"), lambda e: {"output": ""}
+
+
 def create_replacements(events):
     """Yields (description, check, event index, falsified event) for each mutation."""
     mutations = MUTATIONS + BACKGROUND_MUTATIONS * bool(events[0]["background_sources"])
@@ -197,6 +264,8 @@ def create_replacements(events):
     mutations += [FEATURE_COVERAGE_MUTATION]
     mutations += [SLOW_DISK_MUTATION] * any(event["type"] == "slow_disk" for event in events)
     mutations += [NEW_SNAPSHOT_MUTATION] * any(event["type"] == "new_snapshot" for event in events)
+    if any(event["type"] == "put_back" for event in events):
+        mutations += create_put_back_mutations(History(events, {}))
     for description, check, is_selected, get_fields in mutations:
         index = next((index for index in reversed(range(len(events))) if is_selected(events[index])), None)
         if index is None:

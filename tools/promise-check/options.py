@@ -130,7 +130,7 @@ def parse_options(description):
         options.faults = ["upgrade_node_by_node" if options.node_by_node else "upgrade_cluster", *options.faults]
     elif options.node_by_node:
         parser.error("--node-by-node needs --upgrade-from")
-    for name in ["background_rate", "kafka", "writable_tables", "named_snapshots"]:
+    for name in ["background_rate", "kafka"]:
         if getattr(options, name) and (options.upgrade_from or set(options.faults) & set(RESENDING_PROCEDURES)):
             parser.error(f"--{name.replace('_', '-')} cannot be combined with --upgrade-from or {RESENDING_PROCEDURES}")
     if options.server and (options.weed or options.partitions):

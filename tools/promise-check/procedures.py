@@ -9,8 +9,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+from event_log import get_time
 from local_cluster import LocalCluster, is_ready, wait_until
 from scenario import Scenario
+from snapshot_clients import list_ready_snapshots
 
 PROCEDURES = ["alter_table_with_kill", "add_node_with_kill", "drain_node", "back_up_and_restore"]
 # These restart the senders with older sequences, which the background load does not support.
@@ -151,6 +153,7 @@ class ProcedureScenario(Scenario):
                 raise
             output = self.run_http_command(node, "admin", "recover", *arguments, f"--lost-nodes={option[1]}")
         print(output, flush=True)
+        self.events.append_event("recovery_report", output=output)
         with self.restart_nodes([node]):
             pass
         sequences = dict(re.findall(r'source "(\w+)" continues from .*?at sequence (\d+)', output))
@@ -158,6 +161,24 @@ class ProcedureScenario(Scenario):
             self.call_sender(source, "resend_after_loss", int(sequences.get(source, 0)))
         for source in self.options.direct_source_names:
             wait_until(lambda: self.repair_database_source(source), f"repair of source={source}", interval_seconds=1)
+        self.wait_for_recovery()
+        self.read_stored_results()
+
+    def wait_for_ready_snapshot(self, min_timestamp=0):
+        def is_ready_snapshot_listed():
+            names = list_ready_snapshots(self.options.record_directory)
+            return any(int(name.removeprefix("at_")) > min_timestamp for name in names)
+
+        if self.options.named_snapshots:
+            wait_until(is_ready_snapshot_listed, f"ready snapshot after min_timestamp={min_timestamp}")
+
+    def wait_for_pending_snapshot(self):
+        """Returns shortly after a snapshot's creation, so that the lost transactions can precede its timestamp."""
+        if self.options.named_snapshots:
+            self.wait_for_ready_snapshot()
+            sql = "SELECT name FROM system.snapshots WHERE state = 'pending'"
+            wait_until(lambda: self.fetch_rows(sql), "pending snapshot", interval_seconds=0.3)
+            time.sleep(self.random.uniform(0, 4))
 
     def repair_database_source(self, source):
         """Returns whether the source is current, or its repair has started."""
@@ -176,6 +197,7 @@ class ProcedureScenario(Scenario):
 
     def recover_lost_nodes(self):
         """The survivor is paused first, so that its log lacks saved transactions."""
+        self.wait_for_pending_snapshot()
         with self.pause_nodes(self.cluster.nodes[:1]):
             time.sleep(3)
             self.erase_nodes(self.cluster.nodes[1:])
@@ -183,21 +205,29 @@ class ProcedureScenario(Scenario):
         self.recover_sources()
 
     def recover_lost_disks(self):
+        self.wait_for_pending_snapshot()
         self.erase_nodes(self.cluster.nodes)
         self.cluster.start_nodes()
         self.recover_sources()
 
     def put_back_store_copy(self):
         store, prefix = self.cluster.store, self.cluster.prefix
-        with self.pause_nodes(self.cluster.nodes):
+        self.wait_for_ready_snapshot()
+        with self.pause_nodes(self.cluster.nodes + self.cluster.workers):
+            time.sleep(0.5)  # The store completes the requests that it has received.
+            copy_time = get_time()
             objects = {key: store.read_object(key) for key in store.list_keys(prefix)}
         self.wait_for_recovery()
         time.sleep(30)  # Three checkpoints replace those of the copy.
+        self.wait_for_ready_snapshot(copy_time)
+        self.wait_for_pending_snapshot()
         self.begin_data_loss()
-        with self.restart_nodes(self.cluster.nodes, signal.SIGTERM):
+        nodes = self.cluster.nodes + self.cluster.workers
+        with self.restart_nodes(nodes, signal.SIGTERM):
+            self.events.append_event("put_back", copy_time=copy_time)
             store.delete_prefix(prefix)
             for key, data in objects.items():
                 store.write_object(key, data)
-            for node in self.cluster.nodes:  # With complete caches, the nodes would repair the store by themselves.
+            for node in nodes:  # With complete caches, the nodes would repair the store by themselves.
                 shutil.rmtree(f"{node['data_directory']}/object-cache", ignore_errors=True)
         self.recover_sources("--from-checkpoint")

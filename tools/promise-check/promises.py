@@ -5,7 +5,14 @@ import math
 import re
 from collections import Counter
 
-from feature_promises import check_feature_coverage, check_named_snapshots, check_writable_tables
+from feature_promises import (
+    check_feature_coverage,
+    check_named_snapshots,
+    check_put_back_report,
+    check_snapshot_states,
+    check_writable_tables,
+    reads_lost_snapshot,
+)
 from history import get_request, get_snapshot, get_start_time
 from queries import QUERIES
 from sql_connection import CONNECTION_LOST
@@ -231,6 +238,8 @@ def get_allowed_sqlstates(history, event):
     failed_nodes = {outage["node"] for outage in history.get_outages(get_start_time(event), event["time"])}
     if len(failed_nodes) > 1 or event["node"] in failed_nodes:
         allowed |= {"55000", "40001", "57014", "57P01"}
+        if event["role"] in ["table_writer", "snapshot_creator"] and "the change is stored" in event["message"]:
+            allowed.add("08007")  # A majority of the nodes may have missed it. See docs/workspaces.md.
     if "initial_load" in phase_names or event["role"] == "staged":
         allowed.add("55000")
     if "reload_table" in phase_names and 'load of table "tag"' in event["message"]:
@@ -266,14 +275,19 @@ def get_allowed_sqlstates(history, event):
             allowed.add("42704")
     if any(name.startswith("corrupt_") for name in phase_names) and is_corrupt_read(history, event):
         allowed.add("XX001")
-    if "put_back_store_copy" in phase_names and "is missing from the object store" in event["message"]:
+    if reads_lost_snapshot(history, event):
+        allowed.add("55000")
+    # Until `admin recover`, a source can need a checkpoint that the copy lacks. Writable tables and snapshots cannot.
+    reads_sources = not snapshot and event.get("name") not in ["entries", "write"]
+    if "put_back_store_copy" in phase_names and "is missing from the object store" in event["message"] and reads_sources:
         allowed.add("XX001")
     return allowed
 
 
 def check_errors(history):
     """Each error has a documented cause. In particular, the failure of one node other than the gateway causes none."""
-    event_types = ["query", "background_query", "utility_error", "table_write", "table_read", "snapshot_command"]
+    event_types = ["query", "background_query", "utility_error", "table_write", "table_read"]
+    event_types += ["snapshot_command", "snapshot_states"]
     for event in (event for event_type in event_types for event in history.events[event_type]):
         if event["sqlstate"]:
             yield event, event["sqlstate"] not in get_allowed_sqlstates(history, event) and "unexpected error"
@@ -362,6 +376,8 @@ CHECKS = [
     check_background_load,
     check_writable_tables,
     check_named_snapshots,
+    check_snapshot_states,
+    check_put_back_report,
     check_feature_coverage,
     check_slow_disk,
     check_errors,

@@ -175,7 +175,7 @@ class Scenario(ConnectorFaults, PartitionFaults):
             )
 
     def read_stored_results(self):
-        """Reads the writable tables and the named snapshots on every node, after their clients have stopped."""
+        """Reads the writable tables and the named snapshots on every node."""
         for node in self.cluster.nodes:
             with self.open_session("stored_results", node) as session:
                 if self.options.writable_tables:

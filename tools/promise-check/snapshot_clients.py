@@ -15,6 +15,8 @@ def list_ready_snapshots(record_directory):
 
 
 def read_named_snapshots(session, record_directory):
+    send_time, sql = get_time(), "SELECT name, state, error FROM system.snapshots"
+    session.record_reply(sql, None, send_time, session.execute_sql(sql), "snapshot_states")
     for name in list_ready_snapshots(record_directory):
         session.change_settings(snapshot_name=name)
         for query_name in ["counters", "status_totals", "join"]:
