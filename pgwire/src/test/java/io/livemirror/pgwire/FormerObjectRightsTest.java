@@ -256,7 +256,22 @@ class FormerObjectRightsTest extends ServerTestBase {
             SELECT to_char(sum(id), '999'), sqrt(sum(id)) AS root, count(*) > 1 AS is_shared, max(id) IS NULL AS is_empty, sum(id)::text AS label FROM customer GROUP BY id|false
             SELECT array_to_string(array_agg(id), ','), cardinality(array_agg(id)), upper(max(id::text)), date_trunc('day', max(to_timestamp(id))) FROM customer GROUP BY id|false
             SELECT CASE WHEN max(id) BETWEEN 1 AND 9 THEN 'low' ELSE 'high' END, CASE rank() OVER (ORDER BY id) WHEN 1 THEN 'first' END AS label FROM customer GROUP BY id|false
-            SELECT CASE WHEN sum(id) > 0 THEN sum(id) ELSE 0 END, sum(id) / (SELECT count(*) FROM staff) AS share FROM customer GROUP BY id|false
+            SELECT CASE WHEN sum(id) - 100 < 0 THEN sum(id) END FROM customer GROUP BY id % 2|true
+            SELECT -greatest(-sum(id), -100) FROM customer GROUP BY id % 2|true
+            SELECT CASE WHEN sum(id) > 0 THEN sum(id) ELSE 0 END FROM customer GROUP BY id % 2|true
+            SELECT greatest(min(id), 100) FROM customer GROUP BY id % 2|true
+            SELECT CASE WHEN sum(id) / 100 = 0 THEN sum(id) END FROM customer GROUP BY id % 2|true
+            SELECT sum(id) - abs(sum(id) - 100) FROM customer GROUP BY id % 2|true
+            SELECT sum(id) * (count(*) + -2) FROM customer GROUP BY id % 2|true
+            SELECT sum(id) * floor(avg(id)) FROM customer GROUP BY id % 2|true
+            SELECT sum(id) * avg(id)::int FROM customer GROUP BY id % 2|true
+            SELECT sum(id) * coalesce(sum(0) FILTER (WHERE id < 0), 1) FROM customer GROUP BY id % 2|true
+            SELECT sum(id) / greatest(sum(id), 1) FROM customer GROUP BY id % 2|true
+            SELECT max(id) / nullif(greatest(sum(id) * -1 + 100, 0), 0) FROM customer GROUP BY id % 2|true
+            SELECT sum(id) / (SELECT count(*) FROM staff), CASE WHEN sum(id) IS NULL THEN 0 ELSE sum(id) END AS total, CASE WHEN count(*) > 0 THEN count(*) END AS size FROM customer GROUP BY id|false
+            SELECT sum(id) / greatest(count(*), 1) AS a, max(id)::numeric / greatest(sum(id), 1) AS b, max(id) / coalesce(nullif(sum(id), 0), 1) AS c, max(id) / (sum(id) + 0.001) AS d FROM customer GROUP BY id|false
+            SELECT round(100 * abs(sum(id) - count(*)) / nullif(abs(avg(id)), 0), 1), greatest(count(*), 5), count(*) * (1 + avg(id)) * 1.2 AS a, round(sum(id), 2) + round(avg(id), 2) AS b FROM customer GROUP BY id|false
+            SELECT max(id) / avg(id)::float8 AS a, max(id) / nullif(sum(id) / 1000.0, 0) AS b, CASE WHEN sum(id) <> 0 THEN sum(id) END AS c, concat(id, abs(min(id))) FROM customer GROUP BY id|false
             SELECT array_agg(c.id ORDER BY o.id), max(CASE WHEN o.id = 1 THEN c.id::text END) FROM customer c, opt_out o GROUP BY c.id % 2|false
             SELECT id, count(*) FROM customer GROUP BY 1 INTERSECT SELECT 1, 1|true
             SELECT CASE WHEN id > 0 THEN 'positive' END, sum(CASE WHEN id > 1 THEN id END) FROM customer GROUP BY id|false

@@ -2,6 +2,7 @@ package io.livemirror.sql.binder;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expressions;
@@ -26,19 +27,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the aggregates and window functions of a view whose result can decide whether it shows a row or a value. Each one counts as such,
  * unless only the operations that are listed here lie between it and the view's columns: arithmetic, formatting, and labels for its
- * ranges. Those can hide no more than a plain aggregate can. See journal/bugs/access40-mask-of-one-aggregate.md.
+ * ranges. None of them has a threshold, which shows a value on one side and hides it on the other, unless fewer rows cannot reach the
+ * side that shows it. See journal/bugs/access43-shifted-mask-of-a-sum.md.
  */
 final class AggregateConditions {
-    private static final Set<String> TOTAL_FUNCTION_NAMES =
-            Set.of("sum", "count", "avg", "approx_count_distinct", "stddev", "stddev_pop", "stddev_samp");
+    private static final Set<String> TOTAL_FUNCTION_NAMES = Set.of("sum", "count", "approx_count_distinct");
+    private static final Set<String> MEAN_FUNCTION_NAMES = Set.of("avg", "stddev", "stddev_pop", "stddev_samp");
 
     /** Each operand of these contributes to the result, whatever the others are. */
     private static final Set<String> COMBINING_FUNCTION_NAMES =
             Set.of("+", "-", "||", "concat", "concat_ws", "format", "json_build_object", "jsonb_build_object");
 
-    /** With constants as their other operands, these keep the form of a value. */
-    private static final Set<String> SCALING_FUNCTION_NAMES =
-            Set.of("+", "*", "abs", "round", "trunc", "ceil", "floor", "greatest", "extract", "date_part");
+    private static final Set<String> ROUNDING_FUNCTION_NAMES =
+            Set.of("round", "trunc", "ceil", "floor", "extract", "date_part");
 
     /** With constants as their other operands, these transform each value in the same way, and select no part of a list. */
     private static final Set<String> UNIFORM_FUNCTION_NAMES = Set.of(
@@ -93,26 +94,45 @@ final class AggregateConditions {
 
     private final Map<Integer, Value> valuesByColumnId = new HashMap<>();
     private final Map<Integer, List<Value>> valuesByCteId = new HashMap<>();
+    private final Set<Expression> countColumns = new HashSet<>();
     private final Set<LogicalNode> decidingNodes = new HashSet<>();
 
     /** From the most specific. */
     private enum Form {
         /** A sum or a count, which more rows do not normally turn into zero. */
         TOTAL,
+        /** Like a total, but more rows can bring it near zero, so that rounding gives it a threshold. */
+        MEAN,
         /** A row's value, an aggregate, or a sum of multiples of those. */
         LINEAR,
-        OTHER
+        OTHER;
+
+        Form widenTo(Form other) {
+            return compareTo(other) < 0 ? other : this;
+        }
     }
 
-    /** {@code variables} are what the value is a function of, and {@code nodes} compute the aggregates among those. */
-    private record Value(Form form, Set<Expression> variables, Set<LogicalNode> nodes) {
+    /**
+     * {@code variables} are what the value is a function of, and {@code nodes} compute the aggregates among those.
+     *
+     * @param hasAbsoluteValue whether it has {@code abs} of an aggregate, which another term can cancel on one side of zero
+     */
+    private record Value(Form form, Set<Expression> variables, Set<LogicalNode> nodes, boolean hasAbsoluteValue) {
+        Value(Form form, Set<Expression> variables, Set<LogicalNode> nodes) {
+            this(form, variables, nodes, false);
+        }
+
+        Value withForm(Form newForm, Set<Expression> newVariables) {
+            return new Value(newForm, newVariables, nodes, hasAbsoluteValue);
+        }
+
         boolean isLinear() {
             return form != Form.OTHER;
         }
 
         /** Returns whether the value stays zero or null if rows are left out. */
         boolean isSafeFactor() {
-            return form == Form.TOTAL || nodes.isEmpty();
+            return form == Form.TOTAL || form == Form.MEAN || nodes.isEmpty();
         }
     }
 
@@ -177,7 +197,7 @@ final class AggregateConditions {
         values.stream()
                 .filter(value -> !value.nodes.isEmpty() && value.variables.size() > 1)
                 .forEach(value -> variables.addAll(value.variables));
-        valuesByColumnId.put(column.index(), new Value(merged.form, variables, merged.nodes));
+        valuesByColumnId.put(column.index(), merged.withForm(merged.form, variables));
     }
 
     private void assignResult(AggregateInvocation call, LogicalNode node) {
@@ -189,11 +209,15 @@ final class AggregateConditions {
             decidingNodes.addAll(values.getLast().nodes);
         }
         nodes.add(node);
-        Form form = !mergeValues(values).isLinear()
-                ? Form.OTHER
-                : TOTAL_FUNCTION_NAMES.contains(call.name()) && values.stream().allMatch(Value::isSafeFactor)
-                        ? Form.TOTAL
-                        : Form.LINEAR;
+        Form form = TOTAL_FUNCTION_NAMES.contains(call.name())
+                ? Form.TOTAL
+                : MEAN_FUNCTION_NAMES.contains(call.name()) ? Form.MEAN : Form.LINEAR;
+        for (Value value : values) {
+            form = value.nodes.isEmpty() ? form : form.widenTo(value.form);
+        }
+        if (call.name().equals("count") && form == Form.TOTAL) {
+            countColumns.add(call.column());
+        }
         if (SELECTING_FUNCTION_NAMES.contains(call.name()) || comparesSeveralVariables(call)) {
             decidingNodes.add(node);
         }
@@ -205,7 +229,8 @@ final class AggregateConditions {
         if (!call.orderKeys().isEmpty() && sortedVariables.size() > 1) {
             variables.addAll(sortedVariables);
         }
-        valuesByColumnId.put(call.column().index(), new Value(form, variables, nodes));
+        valuesByColumnId.put(
+                call.column().index(), new Value(form, variables, nodes, mergeValues(values).hasAbsoluteValue));
     }
 
     /** Returns whether one part of a text or an array can select another, as in {@code max(version || note)}. */
@@ -237,7 +262,7 @@ final class AggregateConditions {
         if (expression instanceof Expression.OuterReference) {
             return new Value(Form.LINEAR, Set.of(expression), Set.of());
         }
-        List<Value> operands = deriveValues(Expressions.getChildren(expression));
+        List<Value> operands = deriveOperands(expression);
         Value merged = mergeValues(operands);
         if (merged.nodes.isEmpty()) {
             return merged.variables.isEmpty() ? CONSTANT : new Value(Form.LINEAR, merged.variables, Set.of());
@@ -246,14 +271,19 @@ final class AggregateConditions {
                         .filter(operand -> !operand.variables.isEmpty())
                         .count()
                 == 1;
-        if (hasOneVariableOperand && keepsForm(expression, operands)) {
-            return merged;
+        Form form = hasOneVariableOperand ? findScaledForm(expression, operands, merged.form) : null;
+        if (form != null) {
+            boolean isAbsoluteValue = isCall(expression, "abs");
+            return new Value(form, merged.variables, merged.nodes, merged.hasAbsoluteValue || isAbsoluteValue);
         }
-        Form form = expression instanceof Expression.Call call && merged.isLinear()
+        form = expression instanceof Expression.Call call && merged.isLinear()
                 ? findCombinedForm(call.name(), operands)
                 : null;
-        if (form != null) {
-            return new Value(form, hasOneVariableOperand ? merged.variables : Set.of(expression), merged.nodes);
+        boolean canCancel = merged.hasAbsoluteValue
+                && !hasOneVariableOperand
+                && (isCall(expression, "+") || isCall(expression, "-"));
+        if (form != null && !canCancel) {
+            return merged.withForm(form, hasOneVariableOperand ? merged.variables : Set.of(expression));
         }
         // One variable, such as a list or a sum, can be both the condition and the hidden value.
         if (!isUniform(expression, operands, hasOneVariableOperand)) {
@@ -262,8 +292,24 @@ final class AggregateConditions {
         return applyFunction(operands);
     }
 
+    /** A divisor's guard against zero hides no value of another dividend. */
+    private List<Value> deriveOperands(Expression expression) {
+        List<Expression> children = Expressions.getChildren(expression);
+        if (!isCall(expression, "/")) {
+            return deriveValues(children);
+        }
+        Value dividend = deriveValue(children.getFirst());
+        Expression divisor = removeExactCasts(children.getLast());
+        List<Expression> guarded = Expressions.getChildren(divisor);
+        boolean isGuard = guarded.size() == 2
+                && (divisor instanceof Expression.Coalesce || isCall(divisor, "greatest"))
+                && guarded.stream().anyMatch(operand -> isLiteral(operand, "0(\\.[0-9]*)?|1(\\.0*)?"));
+        Value value = isGuard ? mergeValues(deriveValues(guarded)) : deriveValue(children.getLast());
+        return List.of(dividend, isGuard && value.variables.equals(dividend.variables) ? deriveValue(divisor) : value);
+    }
+
     /** Returns whether {@code expression} shows as much of one value of its only variable as of any other. */
-    private static boolean isUniform(Expression expression, List<Value> operands, boolean hasOneVariableOperand) {
+    private boolean isUniform(Expression expression, List<Value> operands, boolean hasOneVariableOperand) {
         return switch (expression) {
             case Expression.Call call ->
                 hasOneVariableOperand
@@ -278,7 +324,7 @@ final class AggregateConditions {
                         .filter(index -> index % 2 == 1 || index == operands.size() - 1)
                         .mapToObj(operands::get)
                         .allMatch(result ->
-                                result.variables.isEmpty() || (result.form == Form.TOTAL && testsOnlySigns(choice)));
+                                result.variables.isEmpty() || (result.isSafeFactor() && testsOnlyForZero(choice)));
             default -> false;
         };
     }
@@ -289,25 +335,80 @@ final class AggregateConditions {
         return !kind.isString() && !LIST_KINDS.contains(kind);
     }
 
-    private static boolean testsOnlySigns(Expression.Case choice) {
-        return choice.branches().stream()
-                .allMatch(branch -> branch.condition() instanceof Expression.IsNull
-                        || (branch.condition() instanceof Expression.Comparison comparison
-                                && (isZero(comparison.left()) || isZero(comparison.right()))));
+    /** Returns whether each condition separates only zero or null from the other values of an aggregate. */
+    private boolean testsOnlyForZero(Expression.Case choice) {
+        return choice.branches().stream().allMatch(branch -> testsOnlyForZero(branch.condition()));
     }
 
-    /** All {@code operands} but one are constants. */
-    private static boolean keepsForm(Expression expression, List<Value> operands) {
-        return expression instanceof Expression.Call call
-                ? SCALING_FUNCTION_NAMES.contains(call.name())
-                        || (call.name().equals("/")
-                                && operands.getLast().variables.isEmpty())
-                        || (call.name().equals("nullif")
-                                && operands.getFirst().form == Form.TOTAL
-                                && isZero(call.arguments().getLast()))
-                : expression instanceof Expression.Cast cast
-                        ? !truncatesList(cast)
-                        : expression instanceof Expression.Coalesce;
+    private boolean testsOnlyForZero(Expression condition) {
+        if (condition instanceof Expression.Comparison comparison) {
+            boolean isLeftZero = isZero(comparison.left());
+            Expression operand = removeExactCasts(isLeftZero ? comparison.right() : comparison.left());
+            boolean isEquality = comparison.operator() == ComparisonOperator.EQUAL
+                    || comparison.operator() == ComparisonOperator.NOT_EQUAL;
+            return (isLeftZero || isZero(comparison.right()))
+                    && (countColumns.contains(operand) || (isEquality && isAggregateColumn(operand)));
+        }
+        return condition instanceof Expression.IsNull test && isAggregateColumn(test.operand());
+    }
+
+    /** A subquery's column that is a function of an aggregate has that aggregate as its variable instead. */
+    private boolean isAggregateColumn(Expression expression) {
+        return expression instanceof ColumnReference
+                && deriveValue(expression).variables.equals(Set.of(expression));
+    }
+
+    /** All {@code operands} but one, which has {@code form}, are constants. Returns null for another kind of operation. */
+    private @Nullable Form findScaledForm(Expression expression, List<Value> operands, Form form) {
+        List<Expression> children = Expressions.getChildren(expression);
+        List<Expression> constants = IntStream.range(0, children.size())
+                .filter(index -> operands.get(index).variables.isEmpty())
+                .mapToObj(children::get)
+                .toList();
+        Form rounded = form == Form.MEAN ? Form.LINEAR : form;
+        // A negative constant, or one in place of null, can move the zero of a total to where more rows reach it.
+        Form shifted = form.widenTo(Form.LINEAR);
+        Form scaled = constants.stream().anyMatch(AggregateConditions::canBeNegative) ? shifted : form;
+        return switch (expression) {
+            case Expression.Cast cast -> truncatesList(cast) ? null : isRounding(cast) ? rounded : form;
+            case Expression.Coalesce _ -> constants.stream().allMatch(AggregateConditions::isZero) ? form : shifted;
+            case Expression.Call call ->
+                switch (call.name()) {
+                    case "abs" -> form;
+                    case "+", "*" -> scaled;
+                    case "/" -> operands.getLast().variables.isEmpty() ? scaled : null;
+                    case "nullif" -> operands.getFirst().isSafeFactor() && isZero(children.getLast()) ? form : null;
+                    case "greatest" ->
+                        children.stream()
+                                        .map(AggregateConditions::removeExactCasts)
+                                        .anyMatch(countColumns::contains)
+                                ? form
+                                : null;
+                    default -> ROUNDING_FUNCTION_NAMES.contains(call.name()) ? rounded : null;
+                };
+            default -> null;
+        };
+    }
+
+    private static boolean isRounding(Expression.Cast cast) {
+        return !cast.operand().type().kind().isInteger()
+                && (cast.type().kind().isInteger() || cast.type().precision() != DataType.UNSPECIFIED);
+    }
+
+    private static Expression removeExactCasts(Expression expression) {
+        return expression instanceof Expression.Cast cast && isScalar(cast) && !isRounding(cast)
+                ? removeExactCasts(cast.operand())
+                : expression;
+    }
+
+    private static boolean canBeNegative(Expression constant) {
+        return isLiteral(constant, "-.*")
+                || isCall(constant, "-")
+                || Expressions.getChildren(constant).stream().anyMatch(AggregateConditions::canBeNegative);
+    }
+
+    private static boolean isCall(Expression expression, String functionName) {
+        return expression instanceof Expression.Call call && call.name().equals(functionName);
     }
 
     private static boolean truncatesList(Expression.Cast cast) {
@@ -328,11 +429,15 @@ final class AggregateConditions {
     }
 
     private static boolean isZero(Expression expression) {
+        return isLiteral(expression, "0(\\.0*)?");
+    }
+
+    private static boolean isLiteral(Expression expression, String pattern) {
         return expression instanceof Expression.Cast cast
-                ? isZero(cast.operand())
+                ? isLiteral(cast.operand(), pattern)
                 : expression instanceof Literal literal
                         && !literal.isNull()
-                        && String.valueOf(Literals.toObject(literal)).matches("0(\\.0*)?");
+                        && String.valueOf(Literals.toObject(literal)).matches(pattern);
     }
 
     /** Returns the result of a function that can select among {@code operands}. */
@@ -349,10 +454,10 @@ final class AggregateConditions {
         Set<Expression> variables = new HashSet<>();
         Set<LogicalNode> nodes = new HashSet<>();
         for (Value value : values) {
-            form = value.form.compareTo(form) > 0 ? value.form : form;
+            form = form.widenTo(value.form);
             variables.addAll(value.variables);
             nodes.addAll(value.nodes);
         }
-        return new Value(form, variables, nodes);
+        return new Value(form, variables, nodes, values.stream().anyMatch(Value::hasAbsoluteValue));
     }
 }
