@@ -136,6 +136,23 @@ class SecureDeploymentTest {
     }
 
     @Test
+    void httpQueryStopsOnlyIfItsClientDisconnects() throws IOException {
+        String analyst = formatAuthorization("analyst", "analyst-secret");
+        String count = "SELECT 'count=' || count(*) FROM system.queries WHERE application_name = 'abandoned'";
+        String body = "{\"sql\":\"SELECT pg_sleep(600)\",\"application_name\":\"abandoned\"}";
+        try (Socket socket = connectTls(basePort + 2)) {
+            socket.getOutputStream()
+                    .write("POST /api/query HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n%s"
+                            .formatted(analyst, body.length(), body)
+                            .getBytes(UTF_8));
+            assertThat(sendHttp("POST /api/query", analyst, "{\"sql\":\"SELECT 7 FROM pg_sleep(1.5)\"}"))
+                    .contains("\"rows\":[[\"7\"]]");
+            waitUntil(() -> assertThat(runSql(count)).contains("count=1"));
+        }
+        waitUntil(() -> assertThat(runSql(count)).contains("count=0"));
+    }
+
+    @Test
     void httpRefusesOtherSites() throws IOException {
         String analyst = formatAuthorization("analyst", "analyst-secret");
         assertThat(sendHttp("GET /", analyst + "\r\nOrigin: https://localhost", ""))

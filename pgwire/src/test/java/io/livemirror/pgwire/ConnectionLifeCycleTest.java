@@ -213,7 +213,12 @@ class ConnectionLifeCycleTest extends ServerTestBase {
         Supplier<ScriptOutcome> runner = () ->
                 service.runScript(server.getSqlService().getCatalog().findRole("livemirror"), Map.of(), query, 1000);
         ScriptOutcome concurrent = service.runScript(
-                server.getSqlService().getCatalog().findRole("livemirror"), Map.of(), query, 1000, outcome -> {
+                server.getSqlService().getCatalog().findRole("livemirror"),
+                Map.of(),
+                query,
+                1000,
+                () -> false,
+                outcome -> {
                     assertThat(outcome.error()).isNull();
                     return runner.get();
                 });

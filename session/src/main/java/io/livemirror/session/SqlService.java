@@ -30,11 +30,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A node's SQL front end, which the wire protocol server and the HTTP console share. Thread-safe. */
 public final class SqlService implements AutoCloseable {
+    private static final long ABANDONMENT_CHECK_MILLIS = 1000;
     private static final long TIMEOUT_CHECK_PERIOD_MILLIS = 10;
 
     final SqlEnvironment environment;
@@ -188,18 +190,23 @@ public final class SqlService implements AutoCloseable {
      * @param maxRowCount the rows to keep of each result; its query stops there
      */
     public ScriptOutcome runScript(RoleDefinition role, Map<String, String> settings, String script, int maxRowCount) {
-        return runScript(role, settings, script, maxRowCount, outcome -> outcome);
+        return runScript(role, settings, script, maxRowCount, () -> false, outcome -> outcome);
     }
 
-    /** Runs a script, and keeps the memory of its results reserved until {@code encoder} returns. */
+    /**
+     * Runs a script, and keeps the memory of its results reserved until {@code encoder} returns.
+     *
+     * @param isAbandoned cancels the script; a timer calls it, so it must not block
+     */
     public <T> T runScript(
             RoleDefinition role,
             Map<String, String> settings,
             String script,
             int maxRowCount,
+            BooleanSupplier isAbandoned,
             Function<ScriptOutcome, T> encoder) {
         try (MemoryReservation memory = createReservation(role)) {
-            return encoder.apply(collectResults(role, settings, script, maxRowCount, memory, _ -> {}));
+            return encoder.apply(collectResults(role, settings, script, maxRowCount, isAbandoned, memory, _ -> {}));
         }
     }
 
@@ -209,9 +216,11 @@ public final class SqlService implements AutoCloseable {
             Map<String, String> settings,
             String query,
             int maxRowCount,
+            BooleanSupplier isAbandoned,
             Function<ScriptOutcome, T> encoder) {
         try (MemoryReservation memory = createReservation(role)) {
-            return encoder.apply(collectResults(role, settings, query, maxRowCount, memory, Session::markMonitoring));
+            return encoder.apply(
+                    collectResults(role, settings, query, maxRowCount, isAbandoned, memory, Session::markMonitoring));
         }
     }
 
@@ -233,13 +242,29 @@ public final class SqlService implements AutoCloseable {
             Map<String, String> settings,
             String script,
             int maxRowCount,
+            BooleanSupplier isAbandoned,
             MemoryReservation memory,
             Consumer<Session> initializer) {
         TextResultCollector collector = new TextResultCollector(maxRowCount, memory);
         try (Session session = openSession(role, settings, "", collector, () -> {})) {
             initializer.accept(session);
             session.getTransaction().setChangeListener(collector);
-            session.executeScript(script, maxRowCount + 1L);
+            Future<?> check = timer.scheduleWithFixedDelay(
+                    () -> {
+                        if (isAbandoned.getAsBoolean()) {
+                            session.getActivity()
+                                    .cancelStatement(new LivemirrorException(
+                                            SqlState.CONNECTION_FAILURE, "connection to client lost"));
+                        }
+                    },
+                    ABANDONMENT_CHECK_MILLIS,
+                    ABANDONMENT_CHECK_MILLIS,
+                    TimeUnit.MILLISECONDS);
+            try {
+                session.executeScript(script, maxRowCount + 1L);
+            } finally {
+                check.cancel(false);
+            }
         } catch (LivemirrorException error) {
             return new ScriptOutcome(collector.getResults(), error);
         }

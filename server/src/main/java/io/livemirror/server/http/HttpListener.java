@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,9 @@ public final class HttpListener implements AutoCloseable {
     /** Shorter than the console's timeout, so that it can tell a long request from a lost connection. */
     private static final Duration DUPLICATE_TIMEOUT = Duration.ofSeconds(2);
 
+    /** Longer than the console tries to reach a node again after a lost connection. */
+    private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(25);
+
     static {
         // The JDK's server has no other way to set these, and reads them once.
         System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT));
@@ -45,7 +49,7 @@ public final class HttpListener implements AutoCloseable {
     private final String scheme;
     private final String advertisedHost;
     private final RequestHandler routes;
-    private final RequestDeduplicator deduplicator = new RequestDeduplicator(DUPLICATE_TIMEOUT);
+    private final RequestDeduplicator deduplicator = new RequestDeduplicator(DUPLICATE_TIMEOUT, RECONNECT_TIMEOUT);
 
     public HttpListener(
             InetSocketAddress address, @Nullable SSLContext tls, String advertisedHost, RequestHandler routes)
@@ -85,7 +89,11 @@ public final class HttpListener implements AutoCloseable {
     private void handleExchange(HttpExchange exchange) throws IOException {
         CompletableFuture<Boolean> timeout = new CompletableFuture<>();
         try (exchange) {
-            HttpResponse response = createResponse(exchange);
+            DisconnectionProbe probe = new DisconnectionProbe(exchange);
+            HttpResponse response = createResponse(exchange, probe::checkDisconnected);
+            if (!probe.stopChecks()) {
+                exchange.getResponseHeaders().set("Connection", "close");
+            }
             // An interrupt closes the connection. The JDK's own response timeout would also count a query's time.
             var _ = timeout.completeOnTimeout(true, TRANSFER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .thenRun(Thread.currentThread()::interrupt);
@@ -117,7 +125,7 @@ public final class HttpListener implements AutoCloseable {
         return headers.containsKey("Origin") && headers.containsKey("Authorization");
     }
 
-    private HttpResponse createResponse(HttpExchange exchange) throws IOException {
+    private HttpResponse createResponse(HttpExchange exchange, BooleanSupplier isDisconnected) throws IOException {
         Headers headers = exchange.getRequestHeaders();
         String host = headers.getFirst("Host");
         String origin = headers.getFirst("Origin");
@@ -140,23 +148,30 @@ public final class HttpListener implements AutoCloseable {
         }
         String requestId = headers.getFirst(RequestDeduplicator.ID_HEADER);
         if (requestId == null) {
-            return routeRequest(exchange, path, body);
+            return routeRequest(exchange, path, body, isDisconnected);
         }
         String route = path.startsWith(RequestDeduplicator.PATH_PREFIX + "/")
                 ? path.substring(RequestDeduplicator.PATH_PREFIX.length())
                 : path;
         return deduplicator.executeOnce(
-                requestId, route, headers.getFirst("Authorization"), body, () -> routeRequest(exchange, route, body));
+                requestId,
+                route,
+                headers.getFirst("Authorization"),
+                body,
+                isDisconnected,
+                isAbandoned -> routeRequest(exchange, route, body, isAbandoned));
     }
 
-    private HttpResponse routeRequest(HttpExchange exchange, String path, byte[] body) throws IOException {
+    private HttpResponse routeRequest(HttpExchange exchange, String path, byte[] body, BooleanSupplier isAbandoned)
+            throws IOException {
         try {
             return routes.respond(
                     exchange.getRequestMethod(),
                     path,
                     exchange.getRequestHeaders().getFirst("Authorization"),
                     body,
-                    exchange.getRemoteAddress().getAddress().getHostAddress());
+                    exchange.getRemoteAddress().getAddress().getHostAddress(),
+                    isAbandoned);
         } catch (LivemirrorException e) {
             return HttpResponse.fromException(e);
         } catch (RuntimeException e) {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Base64;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,12 @@ public record HttpRoutes(
 
     @Override
     public HttpResponse respond(
-            String method, String path, @Nullable String authorization, byte[] body, String clientAddress)
+            String method,
+            String path,
+            @Nullable String authorization,
+            byte[] body,
+            String clientAddress,
+            BooleanSupplier isAbandoned)
             throws IOException {
         if (NodeHealth.isHealthCheck(path)) {
             return health.get().createResponse(path);
@@ -49,7 +55,7 @@ public record HttpRoutes(
         RoleDefinition role = authenticate(authenticator, authorization, clientAddress);
         if (path.startsWith("/api/")) {
             return method.equals("POST")
-                    ? callApi(role, path, parseBody(body))
+                    ? callApi(role, path, parseBody(body), isAbandoned)
                     : HttpResponse.createError(HTTP_BAD_METHOD, "use POST");
         }
         if (path.equals("/metrics")) {
@@ -68,12 +74,17 @@ public record HttpRoutes(
         }
     }
 
-    private HttpResponse callApi(RoleDefinition role, String path, JsonNode request) {
+    private HttpResponse callApi(RoleDefinition role, String path, JsonNode request, BooleanSupplier isAbandoned) {
         if (path.equals("/api/query")) {
             Map<String, String> settings =
                     Map.of("application_name", request.path("application_name").asText("http"));
             return sql.runScript(
-                    role, settings, request.path("sql").asText(), MAX_ROW_COUNT, HttpRoutes::encodeOutcome);
+                    role,
+                    settings,
+                    request.path("sql").asText(),
+                    MAX_ROW_COUNT,
+                    isAbandoned,
+                    HttpRoutes::encodeOutcome);
         }
         if (path.equals("/api/console")) {
             return sql.runMonitoringQuery(
@@ -81,6 +92,7 @@ public record HttpRoutes(
                     ConsoleQueries.SETTINGS,
                     ConsoleQueries.formatQuery(request),
                     MAX_ROW_COUNT,
+                    isAbandoned,
                     HttpRoutes::encodeOutcome);
         }
         if (!path.startsWith(ADMINISTRATION_PREFIX)) {

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ final class RequestDeduplicator {
                     .formatted(MAX_RETAINED_BODY_BYTES));
 
     interface Execution {
-        HttpResponse executeRequest() throws IOException;
+        HttpResponse executeRequest(BooleanSupplier isAbandoned) throws IOException;
     }
 
     /** {@code digest} covers the credentials, so that no client can read another's response or use up its id. */
@@ -57,13 +58,21 @@ final class RequestDeduplicator {
 
     private final String processId = UUID.randomUUID().toString();
     private final Duration duplicateTimeout;
+    private final Duration reconnectTimeout;
     private final Map<Key, CompletableFuture<HttpResponse>> responses = new HashMap<>();
+    /** When each running request last had a connected client. */
+    private final Map<Key, Long> contactNanosByKey = new HashMap<>();
+
     private final Queue<Key> finishedKeys = new ArrayDeque<>();
     private long issuedSequence;
     private long evictedSequence;
 
-    /** A duplicate waits up to {@code duplicateTimeout} for the response of the running request, and then gets status 202. */
-    RequestDeduplicator(Duration duplicateTimeout) {
+    /**
+     * A duplicate waits up to {@code duplicateTimeout} for the response of the running request, and then gets status 202. A request is
+     * abandoned after {@code reconnectTimeout} with neither its connection nor a duplicate.
+     */
+    RequestDeduplicator(Duration duplicateTimeout, Duration reconnectTimeout) {
+        this.reconnectTimeout = reconnectTimeout;
         this.duplicateTimeout = duplicateTimeout;
     }
 
@@ -72,7 +81,13 @@ final class RequestDeduplicator {
         return HttpResponse.createJson(HTTP_OK, Map.of("request_id", processId + ":" + ++issuedSequence));
     }
 
-    HttpResponse executeOnce(String id, String path, @Nullable String authorization, byte[] body, Execution execution)
+    HttpResponse executeOnce(
+            String id,
+            String path,
+            @Nullable String authorization,
+            byte[] body,
+            BooleanSupplier isDisconnected,
+            Execution execution)
             throws IOException {
         Matcher matcher = ID_PATTERN.matcher(id);
         if (!matcher.matches()) {
@@ -96,6 +111,9 @@ final class RequestDeduplicator {
                 }
                 responses.put(key, pending);
             }
+            if (earlier == null || contactNanosByKey.containsKey(key)) {
+                contactNanosByKey.put(key, System.nanoTime());
+            }
         }
         if (earlier != null) {
             return earlier.copy()
@@ -104,7 +122,7 @@ final class RequestDeduplicator {
         }
         HttpResponse response = HttpResponse.createError(HTTP_INTERNAL_ERROR, "internal error; see the node's log");
         try {
-            response = execution.executeRequest();
+            response = execution.executeRequest(() -> checkAbandoned(key, isDisconnected.getAsBoolean()));
             return response;
         } finally {
             recordResponse(key, response);
@@ -112,7 +130,16 @@ final class RequestDeduplicator {
         }
     }
 
+    private synchronized boolean checkAbandoned(Key key, boolean isDisconnected) {
+        long nowNanos = System.nanoTime();
+        if (!isDisconnected) {
+            contactNanosByKey.replace(key, nowNanos);
+        }
+        return nowNanos - contactNanosByKey.getOrDefault(key, nowNanos) > reconnectTimeout.toNanos();
+    }
+
     private synchronized void recordResponse(Key key, HttpResponse response) {
+        contactNanosByKey.remove(key);
         // A refused login has executed nothing, and must not evict other clients' records.
         if (response.status() == HTTP_UNAUTHORIZED) {
             responses.remove(key);

@@ -12,6 +12,7 @@ import io.livemirror.server.error.ErrorMessages;
 import io.livemirror.server.security.Authenticator;
 import java.io.IOException;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,12 @@ public record WaitingRoutes(Authenticator authenticator, Supplier<String> reason
 
     @Override
     public HttpResponse respond(
-            String method, String path, @Nullable String authorization, byte[] body, String clientAddress) {
+            String method,
+            String path,
+            @Nullable String authorization,
+            byte[] body,
+            String clientAddress,
+            BooleanSupplier isAbandoned) {
         if (NodeHealth.isHealthCheck(path)) {
             return NodeHealth.NOT_READY.createResponse(path);
         }

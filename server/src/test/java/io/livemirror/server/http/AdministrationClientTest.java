@@ -21,7 +21,7 @@ class AdministrationClientTest {
     @Test
     void actionThatAProxyResendsIsExecutedOnce() throws Exception {
         AtomicInteger executionCount = new AtomicInteger();
-        RequestHandler routes = (method, _, _, _, _) -> HttpResponse.createJson(
+        RequestHandler routes = (method, _, _, _, _, _) -> HttpResponse.createJson(
                 200, Map.of("alive", true, "count", method.equals("POST") ? executionCount.incrementAndGet() : 0));
         int port = FreePorts.findBasePort();
         HttpServer proxy = null;

@@ -4,21 +4,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class RequestDeduplicatorTest {
-    private final RequestDeduplicator deduplicator = new RequestDeduplicator(Duration.ofMillis(1));
+    private final RequestDeduplicator deduplicator = new RequestDeduplicator(Duration.ofMillis(1), Duration.ofHours(1));
     private int executionCount;
 
     @Test
     void duplicateGetsTheFirstResponseOrLearnsThatItIsRunning() throws IOException {
         String id = issueId(deduplicator);
-        HttpResponse first = deduplicator.executeOnce(id, "/path", "ana", new byte[0], () -> {
+        HttpResponse first = deduplicator.executeOnce(id, "/path", "ana", new byte[0], () -> false, _ -> {
             assertThat(sendRequest(id, "ana", 200, 1).status()).isEqualTo(202);
             return HttpResponse.createError(400, "refused");
         });
         assertThat(sendRequest(id, "ana", 200, 1)).isSameAs(first);
         assertThat(executionCount).isZero();
+    }
+
+    @Test
+    void disconnectedRequestIsAbandonedOnlyAfterTheReconnectTimeout() throws IOException {
+        RequestDeduplicator withoutTimeout = new RequestDeduplicator(Duration.ZERO, Duration.ZERO);
+        assertThat(checkAbandoned(withoutTimeout, true)).isTrue();
+        assertThat(checkAbandoned(withoutTimeout, false)).isFalse();
+        assertThat(checkAbandoned(deduplicator, true)).isFalse();
+    }
+
+    private static boolean checkAbandoned(RequestDeduplicator issuer, boolean isDisconnected) throws IOException {
+        return issuer.executeOnce(issueId(issuer), "/path", "ana", new byte[0], () -> isDisconnected, isAbandoned -> {
+                            LockSupport.parkNanos(1_000_000);
+                            return HttpResponse.createError(isAbandoned.getAsBoolean() ? 400 : 200, "");
+                        })
+                        .status()
+                == 400;
     }
 
     @Test
@@ -51,7 +69,7 @@ class RequestDeduplicatorTest {
         }
         executionCount = 0;
         assertThat(sendRequest(evictedId, "ana", 200, 1).status()).isEqualTo(421);
-        assertThat(sendRequest(issueId(new RequestDeduplicator(Duration.ZERO)), "ana", 200, 1)
+        assertThat(sendRequest(issueId(new RequestDeduplicator(Duration.ZERO, Duration.ZERO)), "ana", 200, 1)
                         .status())
                 .isEqualTo(421);
         assertThat(sendRequest("mine", "ana", 200, 1).status()).isEqualTo(400);
@@ -66,7 +84,7 @@ class RequestDeduplicatorTest {
     }
 
     private HttpResponse sendRequest(String id, String authorization, int status, int bodyLength) throws IOException {
-        return deduplicator.executeOnce(id, "/path", authorization, new byte[0], () -> {
+        return deduplicator.executeOnce(id, "/path", authorization, new byte[0], () -> false, _ -> {
             executionCount++;
             return new HttpResponse(status, "text/plain", new byte[bodyLength]);
         });
