@@ -1,10 +1,13 @@
-# HANG21: a named snapshot waits for a later, stalled transaction (open)
+# HANG21: a named snapshot waited for a later, stalled transaction
 
-- **Found by** an independent test of the core, once, after a leader change and an `ALTER TABLE`. `storage/snapshot_waits_for_open_transaction.py` repeats it.
-- **Symptom.** A snapshot whose timestamp precedes an open transaction stays `pending` until that ends. It needs a restart, and rows that no checkpoint has yet.
-  `ALTER TABLE` alone did not cause it. The snapshot became ready after the commit, and the source's watermark stands still for just as long.
-- **Cause, by reading.** Replay stops before an open transaction. The entry that makes the new leader the uploader follows its fragments, so no checkpoint starts.
-  The same holds if the previous checkpoint's entry is inside the transaction.
-- **Failed attempt.** The leader logged that entry before its restore, to precede the sender's return. The script still failed, since the earlier fragments are in the log already.
-- **Left to try.** Replay could apply the entries that control checkpoints ahead of an open transaction. That changes the order on which the deletion of objects relies,
-  so it needs long runs of the simulator. Making the sender repeat its transaction, as a full log does, would fail large ones for the sake of a snapshot.
+- **Found by** an independent test of the core, once, after a leader change and an `ALTER TABLE`.
+- **Symptom.** A snapshot whose timestamp preceded an open transaction stayed `pending` until that ended. It needed rows that no checkpoint had yet.
+- **Cause.** Replay stops before an open transaction. No checkpoint started if the entry that makes a new leader the uploader was inside it, or the entry of the previous checkpoint.
+- **Fix.** When a checkpoint is due, and none has everything before the transaction, the uploader applies those two kinds of entries early. They do not depend on the fragments, and
+  keep their own order. So one checkpoint's cut can precede the entry of an earlier one, and announcements of files that it has replaced. A replica that restores it skips both, and
+  the log never returns to the earlier name. Release 0.5.0 does not, so the fix needs feature level 4.
+- **Cost.** At most one more checkpoint for each such transaction. A follower adopts the skipped announcements' files from the next checkpoint.
+- **What failed.** The leader logged its assignment before its restore, to precede the sender's return. The script still failed, since the earlier fragments are in the log already.
+  Making the sender repeat its transaction, as a full log does, would fail large ones for the sake of a snapshot.
+- **Tests.** `OpenTransactionCheckpointTest` and `storage/snapshot_waits_for_open_transaction.py`. The simulator required a cut after the uploader's assignment, as a proxy for its term.
+  It now compares the term in the checkpoint's name, and requires a cut at or after the last transaction boundary before the assignment.

@@ -1,7 +1,10 @@
 package io.livemirror.cluster.source.entry;
 
+import io.livemirror.storage.object.ObjectName;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The header of one entry in a source's log. Everything that replay depends on is such an entry. */
 public sealed interface SourceEntry {
@@ -107,5 +110,16 @@ public sealed interface SourceEntry {
     record Announcement() implements SourceEntry {}
 
     /** Commits the checkpoint {@code name}, which holds the effects of the entries up to {@code cutIndex}. */
-    record Checkpoint(long cutIndex, String name) implements SourceEntry {}
+    record Checkpoint(long cutIndex, String name) implements SourceEntry {
+        /**
+         * Returns whether {@code otherName} is a later checkpoint. If this entry is inside a transaction, it can follow that
+         * checkpoint's cut.
+         */
+        public boolean isSupersededBy(@Nullable String otherName) {
+            return otherName != null
+                    && Objects.requireNonNull(ObjectName.parseName(name))
+                                    .compareTo(Objects.requireNonNull(ObjectName.parseName(otherName)))
+                            < 0;
+        }
+    }
 }

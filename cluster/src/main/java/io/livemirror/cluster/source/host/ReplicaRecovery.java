@@ -151,12 +151,14 @@ final class ReplicaRecovery {
     }
 
     private @Nullable String findLastCheckpointName() {
+        String snapshotName =
+                SourceEntryCodec.decodeSnapshot(log.getSnapshot().data()).checkpointName();
         for (long index = log.getLastIndex(); index > log.getSnapshot().index(); index--) {
             if (SourceEntryCodec.findEntry(log, index) instanceof SourceEntry.Checkpoint checkpoint) {
-                return checkpoint.name();
+                return checkpoint.isSupersededBy(snapshotName) ? snapshotName : checkpoint.name();
             }
         }
-        return SourceEntryCodec.decodeSnapshot(log.getSnapshot().data()).checkpointName();
+        return snapshotName;
     }
 
     private boolean mayWinElection() {

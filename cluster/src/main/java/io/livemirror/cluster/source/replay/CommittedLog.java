@@ -9,9 +9,12 @@ import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.raft.Snapshot;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the committed entries of one source on any member, and truncates the log behind its checkpoints. */
@@ -38,8 +41,8 @@ public final class CommittedLog {
 
     /** The last entry that changed rows, tables or files. */
     private long changeIndex;
-    /** The last entry that {@linkplain SourceEntry#controlsCheckpoints controls checkpoints}. */
-    private long checkpointControlIndex;
+    /** The entries inside the open transaction that {@linkplain SourceEntry#controlsCheckpoints control checkpoints}. */
+    private final NavigableSet<Long> checkpointControlIndexes = new TreeSet<>();
 
     public CommittedLog(RaftGroup group) {
         this.group = group;
@@ -54,7 +57,7 @@ public final class CommittedLog {
             index = snapshot.index();
             boundaryIndex = index;
             changeIndex = index;
-            checkpointControlIndex = 0;
+            checkpointControlIndexes.clear();
             checkpoints.clear();
             savedStates.clear();
         }
@@ -65,6 +68,7 @@ public final class CommittedLog {
             }
             if (!state.insideTransaction()) {
                 boundaryIndex = index;
+                checkpointControlIndexes.clear();
             }
             if (index % ENTRIES_PER_SAVED_STATE == 0) {
                 savedStates.put(index, state);
@@ -73,7 +77,7 @@ public final class CommittedLog {
         if (state.insideTransaction()) {
             // Replay stops before the transaction, and so before any such entry inside it.
             group.setOpenTransaction(
-                    state.progress().sequence() + 1, boundaryIndex, checkpointControlIndex > boundaryIndex);
+                    state.progress().sequence() + 1, boundaryIndex, !checkpointControlIndexes.isEmpty());
         } else {
             group.clearOpenTransaction();
         }
@@ -115,6 +119,11 @@ public final class CommittedLog {
     /** Returns the last committed entry that does not end inside a transaction. Replay stops there. */
     long getBoundaryIndex() {
         return boundaryIndex;
+    }
+
+    /** Returns the entries after {@code afterIndex} that control checkpoints and are inside the open transaction. */
+    List<Long> listCheckpointControlIndexes(long afterIndex) {
+        return List.copyOf(checkpointControlIndexes.tailSet(afterIndex, false));
     }
 
     /** Returns the newest committed checkpoint, or null if there is none. */
@@ -162,8 +171,12 @@ public final class CommittedLog {
 
     private void apply(SourceEntry entry) {
         state = state.apply(entry);
-        checkpointControlIndex = entry.controlsCheckpoints() ? index : checkpointControlIndex;
+        if (entry.controlsCheckpoints()) {
+            checkpointControlIndexes.add(index);
+        }
         switch (entry) {
+            case SourceEntry.Checkpoint checkpoint
+            when state.insideTransaction() && checkpoint.isSupersededBy(findCheckpointName()) -> {}
             case SourceEntry.Checkpoint checkpoint -> {
                 checkpointCount++;
                 // The log may already be truncated beyond the cut, across entries that change no data.

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.replay;
 
+import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.source.entry.BatchAssembler;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +57,7 @@ public final class ReplaySession {
     private final CommittedLog committed;
     private final LogTail tail;
     private final SteadyClock clock;
+    private final Supplier<Catalog> catalogs;
     private final Replayer replayer;
     private final EntryReader reader;
     /** Has the entries that are read or submitted, and not applied, beyond the group's own window. */
@@ -78,6 +81,11 @@ public final class ReplaySession {
     private long submittedIndex;
     private SourceState submittedState;
     private long abandonedIndex;
+    /** The last entry that controls checkpoints and has been submitted ahead of its transaction, or 0. */
+    private long earlyControlIndex;
+    /** Whether a transaction boundary after the restored checkpoint's cut has been submitted. */
+    private boolean hasPassedRestoredCut;
+
     private long appliedIndex;
     private SourceState appliedState;
     private boolean applying;
@@ -107,6 +115,7 @@ public final class ReplaySession {
         this.tail = tail;
         log = group.getLog();
         clock = environment.clock();
+        catalogs = environment.catalogs();
         reader = group.createReader();
         entryShare = environment.entryWindow().createShare(group::markChanged);
         assembler = new BatchAssembler(
@@ -149,10 +158,38 @@ public final class ReplaySession {
             if (control != null && control.isFinishPending()) {
                 replayer.checkTables(control::recordTableCheck);
             }
-            replayer.tick(horizonMicros, updateCheckpointDue(horizonMicros) && guard.permitsCheckpoint());
+            boolean startsCheckpoint = updateCheckpointDue(horizonMicros) && guard.permitsCheckpoint();
+            if (startsCheckpoint) {
+                submitControlEntriesEarly();
+            }
+            replayer.tick(horizonMicros, startsCheckpoint);
         } else if (clock.getMicros() >= nextTickMicros) {
             // The replay thread can be blocked in a read from a stalled object store.
             updateCheckpointDue(horizonMicros);
+        }
+    }
+
+    /**
+     * Submits the committed entries that control checkpoints ahead of the open transaction that contains them, unless a
+     * checkpoint has everything before that transaction. They do not depend on its fragments, and its sender may be stalled.
+     */
+    private void submitControlEntriesEarly() {
+        if (submittedIndex != committed.getBoundaryIndex()
+                || committed.getCheckpointCutIndex() >= submittedIndex
+                || !catalogs.get().features().hasLevel4()) {
+            return;
+        }
+        List<Replayer.Item> items = new ArrayList<>();
+        for (long index : committed.listCheckpointControlIndexes(earlyControlIndex)) {
+            earlyControlIndex = index;
+            SourceEntry entry = Objects.requireNonNull(SourceEntryCodec.findEntry(log, index));
+            if (!isRestoredCheckpoint(entry)) {
+                items.add(new Replayer.Item(
+                        index, entry, LogEntry.NO_BYTES, null, null, index == assignmentIndex ? uploadTerm : 0));
+            }
+        }
+        if (!items.isEmpty()) {
+            replayer.submit(new Replayer.Work(items, submittedIndex, submittedState));
         }
     }
 
@@ -389,6 +426,7 @@ public final class ReplaySession {
             items.add(createItem(entry, logEntry.withBody(assembler.addEntry(submittedIndex, entry, logEntry.body()))));
         }
         submittedState = entry == null ? submittedState : submittedState.apply(entry);
+        hasPassedRestoredCut |= !submittedState.insideTransaction();
         return true;
     }
 
@@ -404,7 +442,7 @@ public final class ReplaySession {
                 submittedIndex == assignmentIndex ? uploadTerm : 0);
     }
 
-    /** Returns whether the entry at {@code submittedIndex} is an abandoned fragment, or a checkpoint that the store has. */
+    /** Returns whether the entry at {@code submittedIndex} is an abandoned fragment, or one whose effect the store has. */
     private boolean isSkipped(SourceEntry entry) {
         if (entry instanceof SourceEntry.Part
                 || (entry instanceof SourceEntry.Changes changes && changes.incomplete())) {
@@ -413,8 +451,25 @@ public final class ReplaySession {
             }
             return submittedIndex < abandonedIndex;
         }
+        if (!hasPassedRestoredCut && submittedState.insideTransaction() && isSupersededByRestore(entry)) {
+            return true;
+        }
+        return (submittedIndex <= earlyControlIndex && entry.controlsCheckpoints()) || isRestoredCheckpoint(entry);
+    }
+
+    private boolean isRestoredCheckpoint(SourceEntry entry) {
         return entry instanceof SourceEntry.Checkpoint checkpoint
                 && checkpoint.name().equals(restoredName);
+    }
+
+    /**
+     * The restored checkpoint can be later than the entries inside the transaction that follows its cut, and their objects may then
+     * be garbage. The next checkpoint names the announced files that are not.
+     */
+    private boolean isSupersededByRestore(SourceEntry entry) {
+        return entry instanceof SourceEntry.Checkpoint checkpoint
+                ? checkpoint.isSupersededBy(restoredName)
+                : entry instanceof SourceEntry.Announcement && restoredName != null;
     }
 
     /** Returns the entry that abandons the transaction that starts at {@code submittedIndex}, or 0 if it commits. */

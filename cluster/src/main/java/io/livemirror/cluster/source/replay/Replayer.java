@@ -52,6 +52,9 @@ final class Replayer implements StoreListener {
     /** The index of the last uploader assignment that has taken effect before it was applied, or 0. */
     private long earlyAssignmentIndex;
 
+    /** The last uploader assignment that has been applied. It exceeds {@link #appliedIndex} inside an open transaction. */
+    private long appliedAssignmentIndex;
+
     private long appliedIndex;
     private SourceState appliedState = SourceState.INITIAL;
     private boolean checkpointDue;
@@ -170,7 +173,7 @@ final class Replayer implements StoreListener {
      */
     void startUploadingEarly(long assignmentIndex, long uploadTerm) {
         execute(openStore -> {
-            if (appliedIndex < assignmentIndex && earlyAssignmentIndex < assignmentIndex) {
+            if (appliedAssignmentIndex < assignmentIndex && earlyAssignmentIndex < assignmentIndex) {
                 earlyAssignmentIndex = assignmentIndex;
                 setUploadTerm(openStore, uploadTerm);
             }
@@ -260,7 +263,7 @@ final class Replayer implements StoreListener {
         }
         if (checkpointDue
                 && checkpointCutIndex < 0
-                && appliedIndex >= earlyAssignmentIndex
+                && appliedAssignmentIndex >= earlyAssignmentIndex
                 && startedItemCount == 0
                 && !appliedState.insideTransaction()
                 && openStore.startCheckpoint()) {
@@ -317,6 +320,7 @@ final class Replayer implements StoreListener {
                 SourceEntryCodec.decodeSchemas(item.body()).forEach(openStore::defineTable);
             }
             case SourceEntry.AssignUploader _ -> {
+                appliedAssignmentIndex = item.index();
                 // A term that has started must not start again, which would reuse its names.
                 if (item.index() > earlyAssignmentIndex) {
                     setUploadTerm(openStore, item.uploadTerm());

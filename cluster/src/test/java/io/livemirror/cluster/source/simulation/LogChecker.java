@@ -4,8 +4,10 @@ import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceState;
+import io.livemirror.cluster.source.entry.UploadTerms;
 import io.livemirror.log.raft.GroupLog;
 import io.livemirror.log.raft.RaftGroup;
+import io.livemirror.storage.object.ObjectName;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +32,13 @@ final class LogChecker {
         long term;
         long digest;
         long uploadTerm;
+        /** The last transaction boundary at or before the entry that assigned {@code uploadTerm}. */
+        long minCutIndex;
+
+        long boundaryIndex;
+        /** Whether entries after that assignment were truncated before a check. */
+        boolean mayLackAssignment;
+
         SourceState state = SourceState.INITIAL;
         final Set<Long> indexesInsideTransactions = new HashSet<>();
     }
@@ -111,6 +120,7 @@ final class LogChecker {
                     record.committedHashes.computeIfAbsent(index, _ -> hash) == hash,
                     () -> "nodeId=%d groupId=%d index=%d".formatted(nodeId, group.getGroupId(), entryIndex));
             if (index > record.commitIndex) {
+                record.mayLackAssignment |= index > record.commitIndex + 1;
                 record.commitIndex = index;
                 record.term = log.getEntryTerm(index);
                 record.digest = log.getDigest(index);
@@ -123,12 +133,19 @@ final class LogChecker {
         record.state = entry == null ? record.state : record.state.apply(entry);
         if (record.state.insideTransaction()) {
             record.indexesInsideTransactions.add(record.commitIndex);
+        } else {
+            record.boundaryIndex = record.commitIndex;
         }
         if (entry instanceof SourceEntry.AssignUploader) {
-            record.uploadTerm = record.commitIndex;
+            record.uploadTerm = UploadTerms.computeTerm(record.term, record.commitIndex);
+            record.minCutIndex = record.boundaryIndex;
+            record.mayLackAssignment = false;
         } else if (entry instanceof SourceEntry.Checkpoint checkpoint) {
+            long uploadTerm = ObjectName.parseName(checkpoint.name()).uploadTerm();
             Invariant.CHECKPOINT_HAS_LATEST_UPLOAD_TERM.check(
-                    checkpoint.cutIndex() >= record.uploadTerm, () -> checkpoint + " uploadTerm=" + record.uploadTerm);
+                    (uploadTerm == record.uploadTerm || (record.mayLackAssignment && uploadTerm > record.uploadTerm))
+                            && checkpoint.cutIndex() >= record.minCutIndex,
+                    () -> checkpoint + " uploadTerm=" + record.uploadTerm);
             Invariant.CHECKPOINT_IS_AT_A_TRANSACTION_BOUNDARY.check(
                     !record.indexesInsideTransactions.contains(checkpoint.cutIndex()), checkpoint::toString);
         }
