@@ -34,6 +34,8 @@ class LoweredThresholdTest {
 
     private static final long RUN_INTERVAL_MILLIS = 250;
 
+    private static final String DISCARDED_HISTORY_PATH = "SharedPartial: Earlier history discarded";
+
     private static final List<String> EXPECTED_PATHS = List.of(
             "Join: Spilled bytes",
             "Aggregate: Spilled bytes",
@@ -44,7 +46,7 @@ class LoweredThresholdTest {
             "Gather: Broadcasts replaced by exchanges",
             "Aggregate: Row groups cached",
             "SharedPartial: Corrected",
-            "SharedPartial: Earlier history discarded",
+            DISCARDED_HISTORY_PATH,
             "CacheRefresh: Source refreshed",
             "ContinuousRefresh: Source refreshed",
             "MissedRunRefresh: Source refreshed");
@@ -115,6 +117,7 @@ class LoweredThresholdTest {
                     int nodeId = 2 + random.nextInt(2);
                     databases.cluster.getProcesses().killNode(nodeId);
                     compareDashboards(2);
+                    compareAfterRefreshOfTruncatedSource(nodeId);
                     databases.cluster.startStoppedNodes();
                 }
             }
@@ -184,6 +187,44 @@ class LoweredThresholdTest {
         writeRows("item", ITEM_INSERTION.formatted(ROW_COUNT, condition));
         Thread.sleep(IDLE_MILLIS);
         compareDashboards(4);
+    }
+
+    /** Makes a background refresh meet a truncation before a query discards the shared partial. Leaves the same rows. */
+    private void compareAfterRefreshOfTruncatedSource(int stoppedNodeId)
+            throws SQLException, IOException, InterruptedException {
+        // With one replica left, each run uses the same cache, and no hedge interrupts it.
+        String sourceName = Sql.queryRows(
+                        databases.livemirror,
+                        "SELECT name FROM system.sources WHERE %d = ANY (serving_node_ids) ORDER BY 1"
+                                .formatted(stoppedNodeId))
+                .getFirst();
+        int sourceIndex = SOURCE_NAMES.indexOf(sourceName);
+        String condition = "id %% %d = %d".formatted(SOURCE_NAMES.size(), sourceIndex);
+        String dashboard = "SELECT owner_id, count(*), sum(id) FROM item WHERE %s GROUP BY 1";
+        String query = dashboard.formatted("_source = '" + sourceName + "'");
+        List<String> expectedRows = Sql.queryRows(databases.postgres, dashboard.formatted(condition));
+        Sql.execute(
+                databases.livemirror,
+                "SET aggregate_cache = on; SET exchange_min_rows = 200000; RESET scan_stripe_rows");
+        for (int attempt = 0;
+                attempt < MAX_ROUND_COUNT && (attempt == 0 || !listPaths().contains(DISCARDED_HISTORY_PATH));
+                attempt++) {
+            databases.waitForCounter(query, "Row groups cached");
+            // Only a run after the previous refresh has ended starts one that adds its sources. A loaded node ends it
+            // late.
+            Thread.sleep(IDLE_MILLIS * (attempt + 1));
+            databases.applyChanges(SOURCE_NAMES, sources -> {
+                sources.get(sourceIndex).truncate(databases.client.getTable("item"));
+                databases.forEachRow(
+                        "item",
+                        "SELECT * FROM item WHERE " + condition,
+                        (row, _) -> sources.get(sourceIndex).insert(row));
+            });
+            // This run bypasses the partial, and no other follows until the refresh has had time.
+            assertThat(Sql.queryRows(databases.livemirror, query)).containsExactlyInAnyOrderElementsOf(expectedRows);
+            Thread.sleep(IDLE_MILLIS * (attempt + 1));
+            assertThat(Sql.queryRows(databases.livemirror, query)).containsExactlyInAnyOrderElementsOf(expectedRows);
+        }
     }
 
     private void compareDashboards(int count) throws SQLException, InterruptedException {
