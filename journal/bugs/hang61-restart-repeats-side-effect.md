@@ -5,5 +5,5 @@
 - **Cause.** A restart in the next class's queue keeps the first attempt's changes of the session.
 - **Fix.** A query whose plan has a side effect moves to the next class without a restart, like one that has returned rows.
 - **Cost.** One more pass over the plan's expressions, except for a query that runs on its session's thread.
-- **Lead.** A restart for memory, for a stalled store or for a lost snapshot does not check this. That was only read, not tried.
+- **Other restarts** are [QUERY29](query29-restart-repeats-side-effects.md).
 - **Test.** `UnderestimatedQueryTest.queryWithASideEffectDoesNotStartAgain`.

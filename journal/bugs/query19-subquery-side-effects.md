@@ -9,7 +9,7 @@ A new test showed the reverse: `SELECT (SELECT set_config(...)) FROM t` changed 
 
 **Rejected.** Keeping every such subquery in the plan: `EXISTS`, a false `CASE` and an empty input must not run it. Running it per row would repeat `pg_sleep`.
 
-**Left.** Only settings are deferred, and not those of an `IN` subquery on rows or arrays, which is a join. So an uncorrelated `pg_sleep` or `pg_cancel_backend` can still run although no row needs its result.
+**Later.** That deferred only settings. [QUERY28](query28-side-effects-of-unneeded-rows.md) defers the whole subquery.
 
 **Cost.** An expression that reads such a subquery runs on the session's node.
 

@@ -10,6 +10,6 @@ A subquery's `set_config` with constant arguments also ran where `CASE`, `COALES
 **Rejected.** Moving the limit in the optimizer, which no longer knows the select lists: in `SELECT * FROM (SELECT effect FROM t) q ORDER BY n LIMIT 1`, PostgreSQL has the effect for every row.
 
 **Left.** PostgreSQL has more effects in three cases: for the rows that `OFFSET` skips, for the row after `WITH TIES`, and for all rows if it estimates that the subquery is too cheap to postpone.
-With `DISTINCT ON`, a set-returning function or a filter between the effect and the limit, the effect can still run for later rows.
+[QUERY28](query28-side-effects-of-unneeded-rows.md) covers `DISTINCT ON`, set-returning functions and filters.
 
 **Tests.** `SetConfigTest.readsSettingsInTheOrderOfEvaluation` and `sql/subquery_side_effect_ignores_limit.py`. In 2,000 random statements with guards and limits, no effect ran that PostgreSQL 18 skips.

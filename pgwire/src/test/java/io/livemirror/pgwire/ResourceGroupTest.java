@@ -169,4 +169,37 @@ class ResourceGroupTest extends ServerTestBase {
             assertThat(ana.readReplies()).anyMatch(reply -> reply.endsWith("45000000"));
         }
     }
+
+    @Test
+    void preemptedQueryChangesASettingOnce() throws Exception {
+        try (WireClient ana = server.connect("ana")) {
+            ana.queryRows("SET a.b = '1'");
+            assertThat(preemptAfterEffect(ana, "set_config('a.b', current_setting('a.b') || 'x', false)"))
+                    .anyMatch(reply -> reply.endsWith("1x|45000000"));
+            assertThat(ana.queryRows("SHOW a.b")).containsExactly("1x");
+        }
+    }
+
+    @Test
+    void preemptedQueryDoesNotRepeatASignal() throws Exception {
+        try (WireClient ana = server.connect("ana");
+                WireClient other = server.connect("ana")) {
+            assertThat(preemptAfterEffect(ana, "pg_cancel_backend(%d)".formatted(other.getProcessId())))
+                    .anyMatch(reply -> reply.contains("55000") && reply.contains("has signalled a session"));
+        }
+    }
+
+    private List<String> preemptAfterEffect(WireClient ana, String effect) throws Exception {
+        client.queryRows("ALTER ROLE ana RESOURCE GROUP default");
+        ana.sendMessage(
+                'Q',
+                "SELECT effect, length(repeat('x', n) || pg_sleep(2)::text) FROM (SELECT %s AS effect) e, generate_series(45000000, 45000000) n"
+                        .formatted(effect));
+        while (server.queries.getReservedMemoryBytes() < 160 << 20) {
+            Thread.sleep(5);
+        }
+        assertThat(client.queryRows("SELECT length(repeat('x', n)) FROM generate_series(25000000, 25000000) n"))
+                .containsExactly("25000000");
+        return ana.readReplies();
+    }
 }

@@ -76,6 +76,14 @@ class SetConfigTest extends ServerTestBase {
                 SELECT CASE n WHEN 2 THEN (SELECT set_config('a.b', '2', true) WHERE n = 2) END IS NULL FROM generate_series(1, 2) n -> t;f -> 2
                 SELECT n = 1 AND '2' IN (SELECT set_config('a.b', '2', true) WHERE n = 2) FROM generate_series(1, 2) n -> f;f -> 1
                 SELECT n > 0 OR EXISTS (SELECT WHERE n = 2 AND set_config('a.b', '2', true) = '2') FROM generate_series(1, 2) n -> t;t -> 1
+                SELECT DISTINCT ON (n / 2) set_config('a.b', n::text, true) FROM generate_series(2, 9) n ORDER BY n / 2, n LIMIT 2 -> 2;4 -> 4
+                SELECT DISTINCT ON (n / 2) (SELECT max(set_config('a.b', m::text, true)) FROM generate_series(2, 9) m WHERE m = n) FROM generate_series(2, 9) n ORDER BY n / 2, n LIMIT 2 -> 2;4 -> 4
+                SELECT unnest(ARRAY[set_config('a.b', n::text, true)]) FROM generate_series(2, 9) n LIMIT 2 -> 2;3 -> 3
+                SELECT unnest(ARRAY[set_config('a.b', n::text, true), 'x']) FROM generate_series(2, 9) n ORDER BY n DESC LIMIT 3 -> 9;x;8 -> 8
+                SELECT n FROM generate_series(2, 9) n WHERE set_config('a.b', n::text, true) > '3' LIMIT 1 -> 4 -> 4
+                SELECT CASE WHEN n > 1 THEN (SELECT pg_cancel_backend(pg_backend_pid())) END FROM generate_series(1, 1) n -> null -> 1
+                SELECT DISTINCT ON (n / 2) n, generate_series(1, 2) FROM generate_series(2, 5) n ORDER BY n / 2, n -> 2|1;2|2;4|1;4|2 -> 1
+                SELECT DISTINCT ON (n / 2) n, generate_series(1, 2) g FROM generate_series(2, 5) n ORDER BY n / 2, n, g DESC -> 2|2;4|2 -> 1
                 """.lines().toList();
         SoftAssertions assertions = new SoftAssertions();
         for (String line : lines) {

@@ -14,6 +14,7 @@ import io.livemirror.execution.executor.Fragment;
 import io.livemirror.execution.executor.GatewayServices;
 import io.livemirror.execution.executor.PlanExecutor;
 import io.livemirror.execution.executor.QueryRuntime;
+import io.livemirror.execution.expression.DeferredEffects;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.memory.QueryOwner;
@@ -75,7 +76,7 @@ final class GatewayQuery {
 
     private volatile GatherExecution.@Nullable Query gatherQuery;
 
-    /** Whether the plan is known to have no side effect, which a restart would repeat. */
+    /** Whether the plan is known to have no side effect, which a restart would have to undo. */
     private volatile boolean isRepeatable;
 
     /** The gateway's components. */
@@ -365,12 +366,16 @@ final class GatewayQuery {
     }
 
     private @Nullable PlanStatistics executePlan(@Nullable QuerySnapshot snapshot) {
+        request.evaluationContext().undoSideEffects();
         QueryNode node = services.node;
         QueryRuntime runtime = node.createRuntime(
                 task,
                 request.memoryLimitBytes(),
                 new SnapshotEvaluationContext(
-                        request.evaluationContext(), snapshot == null ? null : snapshot.getTimestampMicros(), task),
+                        request.evaluationContext(),
+                        snapshot == null ? null : snapshot.getTimestampMicros(),
+                        task,
+                        new DeferredEffects()),
                 request.isAggregateCacheEnabled() && request.snapshotOptions().namedSnapshot() == null,
                 List.of(),
                 request.isAnalyzed());

@@ -1,15 +1,19 @@
 package io.livemirror.query;
 
 import io.livemirror.core.type.TypeKind;
+import io.livemirror.execution.expression.DeferredEffects;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
-/** A session's values, with the timestamp of the query's snapshot, and its task for functions that block. */
+/** A session's values, with the timestamp of the query's snapshot, its task for functions that block, and its deferred subqueries. */
 record SnapshotEvaluationContext(
-        EvaluationContext session, @Nullable Long snapshotTimestampMicros, QueryTask task)
+        EvaluationContext session,
+        @Nullable Long snapshotTimestampMicros,
+        QueryTask task,
+        DeferredEffects deferredEffects)
         implements EvaluationContext {
     @Override
     public @Nullable Long findSnapshotTimestampMicros() {
@@ -53,6 +57,9 @@ record SnapshotEvaluationContext(
 
     @Override
     public <T> T getService(Class<T> serviceClass) {
+        if (serviceClass == DeferredEffects.class) {
+            return serviceClass.cast(deferredEffects);
+        }
         return serviceClass == QueryTask.class ? serviceClass.cast(task) : session.getService(serviceClass);
     }
 }

@@ -78,6 +78,9 @@ final class QueryRunner {
     private final boolean checksPrivileges;
     private final SessionSnapshots snapshots;
 
+    /** The context of the query that {@link #runWithRestarts} is starting. */
+    private @Nullable StatementContext attemptContext;
+
     /** Without {@code checksPrivileges}, only the owners of views are checked. That suits internal queries, which show no row. */
     QueryRunner(SessionState state, boolean checksPrivileges) {
         this.checksPrivileges = checksPrivileges;
@@ -227,6 +230,9 @@ final class QueryRunner {
                 if (hasEarlierSnapshot) {
                     throw exception;
                 }
+                if (attemptContext != null) {
+                    attemptContext.undoSideEffects();
+                }
                 restart.run();
                 waitStartNanos = isWaiting ? waitStartNanos : System.nanoTime();
                 isWaiting |= exception.interruptsWait();
@@ -235,6 +241,8 @@ final class QueryRunner {
                     exception.checkTimeout(Long.MAX_VALUE);
                     throw exception;
                 }
+            } finally {
+                attemptContext = null;
             }
         }
     }
@@ -493,6 +501,7 @@ final class QueryRunner {
                 plan.catalog.getWorkspaces().tables();
         StatementContext context =
                 new StatementContext(state, plan.catalog, parameters, checksPrivileges ? null : findViewOwner(plan));
+        attemptContext = context;
         QueryRequest request = new QueryRequest(
                 plan.query.plan(),
                 plan.namedSnapshot == null ? plan.committedCatalog : plan.catalog,

@@ -18,10 +18,10 @@ import io.livemirror.definition.security.Authorization;
 import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Setting;
 import io.livemirror.definition.setting.Settings;
-import io.livemirror.execution.expression.DeferredEffects;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.scan.GatewayTables;
+import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.sql.pgcatalog.CatalogSession;
 import io.livemirror.sql.pgcatalog.DatabaseMetadata;
 import io.livemirror.sql.pgcatalog.ObjectNames;
@@ -31,8 +31,6 @@ import io.livemirror.storage.SnapshotPin;
 import io.livemirror.system.SessionSignal;
 import io.livemirror.system.SystemTables;
 import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,12 +38,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The session as one statement's expressions and virtual tables see it. It keeps the values of the statement's start. */
-final class StatementContext implements EvaluationContext, CatalogSession, GatewayTables, DeferredEffects {
+final class StatementContext implements EvaluationContext, CatalogSession, GatewayTables {
     private final SessionState state;
     private final Catalog catalog;
     private final Catalog roleCatalog;
@@ -62,11 +59,14 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
     private final long transactionMicros;
     private final long statementMicros;
     private final Map<String, RoleRights> rightsByRoleName = new ConcurrentHashMap<>();
-    private final Map<Integer, List<Runnable>> deferredChangesById = new ConcurrentHashMap<>();
 
-    /** Receives the changes of settings while a subquery defers them. */
-    private volatile @Nullable List<Runnable> deferredChanges;
+    /** Guards the side effects. Each holder first checks its task, because a thread of a cancelled attempt can outlast that. */
+    private final Object effectLock = new Object();
 
+    /** The session's settings before the statement's first change of them. */
+    private SessionSettings.@Nullable State unchangedSettings;
+
+    private boolean hasSignalledSession;
     private volatile @Nullable DatabaseMetadata metadata;
     private @Nullable Map<String, Optional<String>> keptSettings;
     private @Nullable SearchPath keptSearchPath;
@@ -206,37 +206,34 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
         if (!canChangeSettings) {
             throw LivemirrorException.createUnsupported("set_config in REFRESH MATERIALIZED VIEW");
         }
-        state.changeSetting(name, value, isLocal);
-        Setting<?> setting = Settings.getSetting(name);
-        settings.copyValue(setting.equals(Settings.SESSION_AUTHORIZATION) ? Settings.ROLE : setting, state.settings);
-        List<Runnable> changes = deferredChanges;
-        if (changes != null) {
-            changes.add(() -> changeSetting(name, value, isLocal));
+        synchronized (effectLock) {
+            QueryTask.throwIfCurrentTaskCancelled();
+            if (unchangedSettings == null) {
+                unchangedSettings = state.settings.getState();
+            }
+            state.changeSetting(name, value, isLocal);
+            Setting<?> setting = Settings.getSetting(name);
+            settings.copyValue(
+                    setting.equals(Settings.SESSION_AUTHORIZATION) ? Settings.ROLE : setting, state.settings);
+            return Objects.requireNonNull(state.findSettingText(name, settings));
         }
-        return Objects.requireNonNull(state.findSettingText(name, settings));
     }
 
     @Override
-    public <T> T callDeferring(int id, Supplier<T> subquery) {
-        List<Runnable> outerChanges = deferredChanges;
-        List<Runnable> changes = Collections.synchronizedList(new ArrayList<>());
-        SessionSettings.State saved = state.settings.getState();
-        deferredChanges = changes;
-        try {
-            return subquery.get();
-        } finally {
-            deferredChanges = outerChanges;
-            if (!changes.isEmpty()) {
-                state.settings.restoreState(saved);
-                deferredChangesById.put(id, changes);
+    public void undoSideEffects() {
+        synchronized (effectLock) {
+            QueryTask.throwIfCurrentTaskCancelled();
+            if (hasSignalledSession) {
+                throw new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the statement lost its memory, its snapshot or its object store, and cannot start again because it has signalled a session; run it again if signals may repeat");
+            }
+            if (unchangedSettings != null) {
+                state.settings.restoreState(unchangedSettings);
+                settings.restoreState(initialSettings);
+                unchangedSettings = null;
             }
         }
-    }
-
-    @Override
-    public void applyEffects(int id) {
-        Objects.requireNonNullElse(deferredChangesById.remove(id), List.<Runnable>of())
-                .forEach(Runnable::run);
     }
 
     @Override
@@ -341,6 +338,10 @@ final class StatementContext implements EvaluationContext, CatalogSession, Gatew
                 sender.administrator() ? null : sender.id(),
                 terminatesSession,
                 statementStartMicros);
+        synchronized (effectLock) {
+            QueryTask.throwIfCurrentTaskCancelled();
+            hasSignalledSession = true;
+        }
         SessionSignal.Result result = state.service.statusExchange.sendSignal(signal);
         if (result == SessionSignal.Result.DENIED) {
             throw new LivemirrorException(

@@ -34,6 +34,17 @@ record NodeRun(
         getInput(input).produceRows(inputFilters, () -> sinkWrapper.apply(sinks.get()));
     }
 
+    /** Like {@link #streamInput}, for an operator that evaluates {@code expressions}. */
+    void evaluateInput(
+            PlanNode input,
+            List<ColumnFilter> inputFilters,
+            List<Expression> expressions,
+            UnaryOperator<BatchSink> sinkWrapper) {
+        SingleRowInput rows =
+                new SingleRowInput(expressions, executor.getRuntime().task());
+        streamInput(input, inputFilters, output -> rows.wrapSink(sinkWrapper.apply(output)));
+    }
+
     /** Outputs the rows of {@code input} unchanged. */
     void outputInput(PlanNode input, ExecutionScope inputScope) {
         executor.createProducer(input, inputScope).produceRows(filters, sinks);

@@ -208,16 +208,18 @@ public final class PlanExecutor {
             case TableFunction function -> {
                 Expression.Call call =
                         run.scope().bindNode(function, TableFunction.class).call();
-                run.streamInput(
+                run.evaluateInput(
                         function.input(),
                         List.of(),
+                        List.of(call),
                         output -> new TableFunctionSink(call, function.hasOrdinality(), context, output));
             }
             case Filter filter -> {
                 Expression predicate = run.scope().bindExpression(filter.predicate());
-                run.streamInput(
+                run.evaluateInput(
                         filter.input(),
                         run.filters(),
+                        List.of(predicate),
                         output -> new FilterSink(run.compileExpression(predicate), output));
             }
             case Project project -> executeProject(run.scope().bindNode(project, Project.class), run);
@@ -302,9 +304,10 @@ public final class PlanExecutor {
         List<Expression> expressions = project.expressions();
         List<ColumnFilter> filters =
                 ColumnFilter.remapColumns(run.filters(), column -> PlanNodes.findInputColumn(project, column));
-        run.streamInput(
+        run.evaluateInput(
                 project.input(),
                 filters,
+                expressions,
                 output -> new ProjectSink(expressions, run.context().getEvaluationContext(), output));
     }
 

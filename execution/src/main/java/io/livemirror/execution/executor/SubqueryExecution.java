@@ -68,11 +68,13 @@ final class SubqueryExecution extends StreamingSink {
      * node, and whose message identifies the subquery.
      */
     static void executeBind(BindReferences node, NodeRun run) {
+        if (PlanRewriter.containsExpression(node.subquery(), ExpressionProperties::isSideEffectNode)) {
+            executeDeferred(node, run);
+            return;
+        }
         List<? extends Expression> values;
         try {
-            values = PlanRewriter.containsExpression(node.subquery(), ExpressionProperties::hasSideEffect)
-                    ? fetchValuesWithEffects(node, run)
-                    : fetchValues(node, run);
+            values = fetchValues(node, run);
         } catch (LivemirrorException error) {
             if (!isDeferrable(error)) {
                 throw error;
@@ -103,16 +105,16 @@ final class SubqueryExecution extends StreamingSink {
         }
     }
 
-    private static List<Expression> fetchValuesWithEffects(BindReferences node, NodeRun run) {
-        int id = node.referenceIds().getFirst();
-        return run
-                .context()
+    private static void executeDeferred(BindReferences node, NodeRun run) {
+        run.context()
                 .getEvaluationContext()
                 .getService(DeferredEffects.class)
-                .callDeferring(id, () -> fetchValues(node, run))
-                .stream()
-                .map(value -> DeferredEffects.attachEffects(id, value))
-                .toList();
+                .runWithSubquery(
+                        new DeferredSubquery(run.executor().getRuntime().task(), () -> fetchValues(node, run)),
+                        PlanNodes.getOutputTypes(node.subquery())
+                                .subList(0, node.referenceIds().size()),
+                        values ->
+                                run.outputInput(node.body(), run.scope().withReferences(node.referenceIds(), values)));
     }
 
     private static List<Literal> fetchValues(BindReferences node, NodeRun run) {

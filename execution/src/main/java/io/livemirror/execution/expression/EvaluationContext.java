@@ -54,6 +54,9 @@ public interface EvaluationContext {
         throw createUnavailable("a cast to " + kind.getSqlName());
     }
 
+    /** Undoes what a failed attempt of the statement did to its session, before the next attempt. Fails if that is impossible. */
+    default void undoSideEffects() {}
+
     /** Returns the session object that a function provider's functions need, such as the catalog. */
     default <T> T getService(Class<T> serviceClass) {
         throw createUnavailable("a session function");

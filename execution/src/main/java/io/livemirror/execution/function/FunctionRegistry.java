@@ -79,6 +79,10 @@ public final class FunctionRegistry {
         addDefinition(signature, Volatility.VOLATILE_SESSION, false, createFactory(function), null);
     }
 
+    void addVolatileSessionKernel(String signature, Kernel.Factory factory) {
+        addDefinition(signature, Volatility.VOLATILE_SESSION, false, factory, null);
+    }
+
     private static Kernel.Factory createFactory(SessionFunction function) {
         return RowKernels.fromRowFunction(row -> function.apply(row.getContext(), row.getValues()), false);
     }

@@ -22,6 +22,7 @@ import io.livemirror.execution.expression.Expression.Call;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionCompiler;
 import io.livemirror.execution.expression.ExpressionResolver;
+import io.livemirror.execution.expression.Literals;
 import io.livemirror.execution.expression.Prefilters;
 import java.util.Arrays;
 import java.util.List;
@@ -43,12 +44,13 @@ final class SystemFunctions {
             registry.addSessionFunction(signature, SystemFunctions::readSetting);
             registry.addVolatileSessionFunction("volatile_" + signature, SystemFunctions::readSetting);
         }
-        registry.addVolatileSessionFunction(DeferredEffects.FUNCTION_NAME + "(int4) bool", (context, arguments) -> {
-            if (arguments[0] instanceof Long id) {
-                context.getService(DeferredEffects.class).applyEffects(id.intValue());
-            }
-            return true;
-        });
+        registry.addVolatileSessionFunction(DeferredEffects.FUNCTION_NAME + "(int4) bool", (_, _) -> true);
+        registry.addVolatileSessionKernel(
+                DeferredEffects.VALUE_FUNCTION_NAME + "(int4, int4, anyelement) anyelement",
+                (call, context) -> (arguments, rowCount) -> rowCount == 0
+                        ? arguments[2]
+                        : Literals.toVector(
+                                context.getService(DeferredEffects.class).readValue(call), rowCount));
         registry.addNullableFunction(
                 "pg_typeof(any) regtype",
                 row -> new ObjectIdentifier(

@@ -16,6 +16,11 @@ public interface BatchSink {
         return false;
     }
 
+    /** Returns whether a LIMIT follows, with only streaming operators before it. */
+    default boolean mayStopEarly() {
+        return false;
+    }
+
     /** Like {@link #startMorsel}, after the morsel. */
     default void finishMorsel() {}
 

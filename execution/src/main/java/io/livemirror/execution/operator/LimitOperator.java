@@ -56,6 +56,11 @@ public final class LimitOperator {
         }
 
         @Override
+        public boolean mayStopEarly() {
+            return endIndex < Long.MAX_VALUE || super.mayStopEarly();
+        }
+
+        @Override
         public void accept(Batch batch) {
             int rowCount = batch.rowCount();
             long firstIndex = seenRowCount.getAndAdd(rowCount);

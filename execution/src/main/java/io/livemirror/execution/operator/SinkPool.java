@@ -30,6 +30,11 @@ public final class SinkPool implements Supplier<BatchSink> {
             }
 
             @Override
+            public boolean mayStopEarly() {
+                return sink.mayStopEarly();
+            }
+
+            @Override
             public void finish() {
                 returnSink(sink);
             }

@@ -30,6 +30,11 @@ public abstract class StreamingSink implements BatchSink {
     }
 
     @Override
+    public boolean mayStopEarly() {
+        return output.mayStopEarly();
+    }
+
+    @Override
     public void finishMorsel() {
         output.finishMorsel();
     }

@@ -488,6 +488,13 @@ public final class QueryTask implements MemoryHolder {
                 : blockingCall.get();
     }
 
+    /** Like {@link #throwIfCancelled}, for code that does not know its task. It never blocks. */
+    public static void throwIfCurrentTaskCancelled() {
+        if (Thread.currentThread() instanceof QueryThread thread && thread.currentTask != null) {
+            thread.currentTask.throwIfCancelled();
+        }
+    }
+
     /** Makes the threads in {@link #waitUntil} check their conditions again. */
     public void signalWaiters() {
         Thread[] threads;

@@ -7,6 +7,7 @@ import io.livemirror.sql.logical.LogicalOperator.Compute;
 import io.livemirror.sql.logical.LogicalOperator.Join;
 import io.livemirror.sql.logical.LogicalOperator.Limit;
 import io.livemirror.sql.logical.LogicalOperator.Sort;
+import io.livemirror.sql.logical.LogicalOperator.TableFunction;
 import io.livemirror.sql.logical.LogicalOperator.Window;
 import java.util.function.UnaryOperator;
 
@@ -27,22 +28,53 @@ final class LimitedSideEffects {
      * Inserts a sort into the operators that a select list has added to {@code input}, below the subqueries that nothing before it needs.
      *
      * @param required the columns that the sort and the operators that stay below it read
+     * @param passesFunctions whether it also goes below set-returning functions
      * @param sorter adds the sort
      */
     static LogicalNode sortBeforeSubqueries(
-            LogicalNode plan, LogicalNode input, ColumnSet required, UnaryOperator<LogicalNode> sorter) {
-        if (plan.equals(input) || !(extendsRows(plan) || plan.getOperator() instanceof Window)) {
+            LogicalNode plan,
+            LogicalNode input,
+            ColumnSet required,
+            boolean passesFunctions,
+            UnaryOperator<LogicalNode> sorter) {
+        boolean isPassable = !plan.equals(input) && (extendsRows(plan) || (passesFunctions && isFunction(plan)));
+        if (plan.equals(input) || !(isPassable || plan.getOperator() instanceof Window)) {
             return sorter.apply(plan);
         }
         ColumnSet added = plan.getOutputColumns().subtract(plan.getInput().getOutputColumns());
-        if (extendsRows(plan) && !added.intersects(required)) {
-            return replaceInput(plan, sortBeforeSubqueries(plan.getInput(), input, required, sorter));
+        if (isPassable && !added.intersects(required)) {
+            return replaceInput(plan, sortBeforeSubqueries(plan.getInput(), input, required, passesFunctions, sorter));
         }
         return sortBeforeSubqueries(
                 plan.getInput(),
                 input,
                 plan.findRequiredInputColumns(required),
+                passesFunctions,
                 rows -> sorter.apply(replaceInput(plan, rows)));
+    }
+
+    /** Returns whether {@code plan} adds set-returning functions to {@code input}, and no window or {@code required} column reads one. */
+    static boolean addsUnrequiredFunctions(LogicalNode plan, LogicalNode input, ColumnSet required) {
+        boolean hasFunction = false;
+        ColumnSet columns = required;
+        for (LogicalNode node = plan; !node.equals(input); node = node.getInput()) {
+            boolean isRequired = node.getOperator() instanceof Window
+                    || node.getOutputColumns()
+                            .subtract(node.getInput().getOutputColumns())
+                            .intersects(columns);
+            if (isFunction(node) && isRequired) {
+                return false;
+            }
+            hasFunction |= isFunction(node);
+            columns = isRequired ? node.findRequiredInputColumns(columns) : columns;
+        }
+        return hasFunction;
+    }
+
+    /** A select list joins the paired rows of several set-returning functions. */
+    private static boolean isFunction(LogicalNode node) {
+        return node.getOperator() instanceof TableFunction
+                || (node.getOperator() instanceof Join join && join.type() == JoinType.INNER);
     }
 
     /** Returns whether a subquery with a side effect is among the operators that {@code plan} adds to {@code input}. */

@@ -80,7 +80,7 @@ final class SelectBinder {
             addFilter(having);
         }
         calls.windowInferences.forEach(Runnable::run);
-        materializeValues(hasLimit, keepsUnknown && !select.distinct());
+        materializeValues(hasLimit, keepsUnknown && !select.distinct(), calls.input);
         if (orderKeys.isEmpty() && !select.distinct() && distinctKeys.isEmpty() && addsOnlySubqueries(calls.input)) {
             // PostgreSQL keeps the order of a sorted subquery or a series, which the joins of subqueries would lose.
             orderKeys = calls.input.findOrdering();
@@ -168,7 +168,7 @@ final class SelectBinder {
     }
 
     /** Turns every output, sort key and DISTINCT ON key into a column of the plan. */
-    private void materializeValues(boolean hasLimit, boolean keepsUnknown) {
+    private void materializeValues(boolean hasLimit, boolean keepsUnknown, LogicalNode fromInput) {
         List<Expression> values = new ArrayList<>();
         mapValues(value -> {
             values.add(value);
@@ -200,31 +200,79 @@ final class SelectBinder {
         distinctKeys = distinctKeys.stream()
                 .map(key -> outputColumns.computeIfAbsent(key, materializer))
                 .toList();
+        if (tryPostponeFunction(input, assignments)) {
+            return;
+        }
         postponeSideEffects(assignments);
-        if (hasLimit
+        if (!distinctKeys.isEmpty()
+                && !orderKeys.isEmpty()
+                && LimitedSideEffects.addsUnrequiredFunctions(plan, input, findKeyColumns(assignments))) {
+            // With ORDER BY, PostgreSQL expands only the rows that DISTINCT ON keeps.
+            postponeSubqueries(input, assignments, true, fromInput.findOrdering());
+        } else if (hasLimit
                 && !select.distinct()
-                && distinctKeys.isEmpty()
+                && (distinctKeys.isEmpty() || !orderKeys.isEmpty())
                 && LimitedSideEffects.addsSubqueryWithSideEffect(plan, input)) {
-            postponeSubqueries(input, assignments);
+            postponeSubqueries(input, assignments, false, fromInput.findOrdering());
         } else {
             plan = plan.addColumns(assignments);
         }
     }
 
-    /** Sorts the rows before the subqueries that the keys do not need, so that the LIMIT can precede those too. */
-    private void postponeSubqueries(LogicalNode input, List<Assignment> assignments) {
+    /** Sorts the rows before a set-returning function with a side effect, which keeps their order, unless the keys need its results. */
+    private boolean tryPostponeFunction(LogicalNode input, List<Assignment> assignments) {
+        if (orderKeys.isEmpty()
+                || select.distinct()
+                || !distinctKeys.isEmpty()
+                || plan.equals(input)
+                || !plan.expandsWithSideEffect()) {
+            return false;
+        }
         ColumnSet keys = ColumnSet.of(OrderKey.getValues(orderKeys));
+        List<Assignment> keyAssignments = assignments.stream()
+                .filter(each -> keys.contains(each.column()))
+                .toList();
+        ColumnSet results = plan.getOutputColumns().subtract(plan.getInput().getOutputColumns());
+        if (results.intersects(findKeyColumns(assignments))) {
+            return false;
+        }
+        plan = plan.withInputs(
+                        LogicalNode.of(new Sort(orderKeys), plan.getInput().addColumns(keyAssignments)))
+                .addColumns(assignments.stream()
+                        .filter(each -> !keys.contains(each.column()))
+                        .toList());
+        orderKeys = List.of();
+        return true;
+    }
+
+    /** Applies the sort and DISTINCT ON before the subqueries that the keys do not need, so that the LIMIT can precede those too. */
+    private void postponeSubqueries(
+            LogicalNode input, List<Assignment> assignments, boolean postponesFunctions, List<OrderKey> inputOrdering) {
+        ColumnSet keys = ColumnSet.of(OrderKey.getValues(orderKeys)).unite(ColumnSet.of(distinctKeys));
         Map<Boolean, List<Assignment>> assignmentsByIsKey =
                 assignments.stream().collect(Collectors.partitioningBy(each -> keys.contains(each.column())));
         List<Assignment> keyAssignments = assignmentsByIsKey.getOrDefault(true, List.of());
+        List<OrderKey> sortKeys = listSortKeys(inputOrdering);
         plan = LimitedSideEffects.sortBeforeSubqueries(
                         plan,
                         input,
-                        keys.unite(ColumnSet.of(Assignment.getValues(keyAssignments))),
+                        findKeyColumns(assignments),
+                        postponesFunctions,
                         rows -> orderKeys.isEmpty()
                                 ? rows
-                                : LogicalNode.of(new Sort(orderKeys), rows.addColumns(keyAssignments)))
+                                : addSortAndDistinctOn(rows.addColumns(keyAssignments), sortKeys))
                 .addColumns(assignmentsByIsKey.getOrDefault(false, List.of()));
+        orderKeys = sortKeys;
+        distinctKeys = List.of();
+    }
+
+    /** Returns the columns of the keys, and those from which {@code assignments} compute them. */
+    private ColumnSet findKeyColumns(List<Assignment> assignments) {
+        ColumnSet keys = ColumnSet.of(OrderKey.getValues(orderKeys)).unite(ColumnSet.of(distinctKeys));
+        return keys.unite(ColumnSet.of(assignments.stream()
+                .filter(each -> keys.contains(each.column()))
+                .map(Assignment::value)
+                .toList()));
     }
 
     /** As in PostgreSQL, side effects follow the order of the result, so that a LIMIT ends them. */
@@ -255,6 +303,11 @@ final class SelectBinder {
             plan = QueryBinder.removeDuplicates(
                     plan, values.stream().map(ColumnReference.class::cast).toList());
         }
+        plan = addSortAndDistinctOn(plan, listSortKeys(inputOrdering)).addColumns(postponedAssignments);
+    }
+
+    private List<OrderKey> listSortKeys(List<OrderKey> inputOrdering) {
+        List<Expression> orderValues = OrderKey.getValues(orderKeys);
         List<OrderKey> sortKeys = new ArrayList<>(orderKeys);
         List<Expression> leadingValues =
                 orderValues.stream().takeWhile(distinctKeys::contains).toList();
@@ -274,11 +327,11 @@ final class SelectBinder {
             // PostgreSQL keeps each key's first row of a sorted subquery.
             sortKeys.addAll(inputOrdering);
         }
-        if (!sortKeys.isEmpty()) {
-            plan = LogicalNode.of(new Sort(sortKeys), plan).addColumns(postponedAssignments);
-        }
-        if (!distinctKeys.isEmpty()) {
-            plan = LogicalNode.of(new DistinctOn(distinctKeys), plan);
-        }
+        return sortKeys;
+    }
+
+    private LogicalNode addSortAndDistinctOn(LogicalNode rows, List<OrderKey> sortKeys) {
+        LogicalNode sorted = sortKeys.isEmpty() ? rows : LogicalNode.of(new Sort(sortKeys), rows);
+        return distinctKeys.isEmpty() ? sorted : LogicalNode.of(new DistinctOn(distinctKeys), sorted);
     }
 }

@@ -57,7 +57,7 @@ final class SubqueryBinder {
 
     /** As in PostgreSQL, a select list evaluates such a subquery even if nothing reads its {@code result}. */
     private static Expression keepSideEffects(LogicalNode plan, Expression result) {
-        return hasSideEffect(plan) ? DeferredEffects.attachEffects(DeferredEffects.NO_ID, result) : result;
+        return hasSideEffect(plan) ? DeferredEffects.attachEffects(result) : result;
     }
 
     static boolean hasSideEffect(LogicalNode plan) {

@@ -215,6 +215,11 @@ public final class LogicalNode {
                 && compute.assignments().stream().anyMatch(each -> ExpressionProperties.hasSideEffect(each.value()));
     }
 
+    /** Returns whether this node is a set-returning function whose arguments have a side effect. */
+    public boolean expandsWithSideEffect() {
+        return operator instanceof TableFunction function && ExpressionProperties.hasSideEffect(function.call());
+    }
+
     public boolean hasExactlyOneRow() {
         return switch (operator) {
             case Compute _ -> getInput().hasExactlyOneRow();
@@ -245,6 +250,7 @@ public final class LogicalNode {
             case TableFunction function
             when function.ordinality() != null && getInput().isEmptyRow() ->
                 List.of(OrderKey.createAscending(function.ordinality()));
+            case TableFunction _ when expandsWithSideEffect() -> getInput().findOrdering();
             default -> List.of();
         };
     }
