@@ -9,10 +9,11 @@ from change_generator import SCHEMA
 from local_cluster import is_listening, wait_until
 from sql_connection import CONNECTION_LOST, Reply, SqlConnection
 
-# The faults end processes and keep the page cache, so commits survive them without fsync.
+# The faults keep the page cache, so InnoDB needs no fsync. With a lower sync-binlog or innodb-flush-log-at-trx-commit,
+# each restart would reload all tables, instead of continuing at the saved position.
 SERVER_OPTIONS = """--socket=mysql.sock --mysqlx=OFF --skip-name-resolve --performance-schema=OFF --gtid-mode=ON
 --enforce-gtid-consistency=ON --binlog-row-metadata=FULL --character-set-server=utf8mb4
---sync-binlog=0 --innodb-flush-log-at-trx-commit=2 --innodb-flush-method=nosync --innodb-doublewrite=OFF
+--sync-binlog=1 --innodb-flush-log-at-trx-commit=1 --innodb-flush-method=nosync --innodb-doublewrite=OFF
 --innodb-use-native-aio=OFF --collation-server=utf8mb4_0900_bin --default-time-zone=+00:00""".split()
 INITIAL_SQL = """CREATE DATABASE shop;
 CREATE USER writer;
