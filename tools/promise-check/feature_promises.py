@@ -29,6 +29,9 @@ def check_writable_tables(history):
             commit_times[write["parameter"]] = write["commit_time"]
             if not write["sqlstate"]:
                 visible_times[write["parameter"]] = write["time"]
+            elif "the change is stored" in write["message"]:  # Every node has it after the outage.
+                times = [event["time"] for event in history.events["recovered"] if event["start_time"] > write["time"]]
+                visible_times[write["parameter"]] = min(times, default=math.inf)
     put_backs = list(history.events["put_back"])
     reads = [read for read in history.events["table_read"] if not read["sqlstate"]]
     for read in sorted(reads, key=lambda read: sum(put_back["time"] < read["send_time"] for put_back in put_backs)):
