@@ -16,6 +16,9 @@ public interface QueryGateway {
     /** Returns a snapshot for a REPEATABLE READ transaction. The first query that uses it chooses its timestamp. */
     TransactionSnapshot createTransactionSnapshot();
 
+    /** Returns whether the replicas of a source have reported that it has sent nothing yet, so that it has no snapshot. */
+    boolean hasSentNothing(int sourceId);
+
     /** Returns the snapshots that are pinned on this node by a lease. Short queries do not take one. */
     List<PinStatus> listPins();
 

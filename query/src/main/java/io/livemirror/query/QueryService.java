@@ -4,6 +4,7 @@ import io.livemirror.catalog.GatewayCatalogs;
 import io.livemirror.cluster.snapshot.NamedSnapshotPins;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.core.error.LivemirrorException;
@@ -205,6 +206,14 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     @Override
     public TransactionSnapshot createTransactionSnapshot() {
         return services.snapshots().createTransaction();
+    }
+
+    @Override
+    public boolean hasSentNothing(int sourceId) {
+        SourceWatermark watermark = node.watermarks().getView().findSource(sourceId);
+        return watermark != null
+                && watermark.watermarkMicros() == SourceWatermark.NO_WATERMARK
+                && !node.watermarks().hasSavedTransaction(sourceId);
     }
 
     @Override

@@ -149,7 +149,8 @@ public final class MirrorReader {
         String name = Purge.formatColumnName(columnId);
         try {
             for (SourceDefinition source : catalogs.getCatalog().sources().values()) {
-                if (source.origin() == null || source.finished()) {
+                if ((source.origin() == null || source.finished())
+                        && !(source.staged() && gateway.hasSentNothing(source.id()))) {
                     readRows(
                             table,
                             source.name(),
