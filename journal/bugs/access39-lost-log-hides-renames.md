@@ -18,7 +18,7 @@
 - Accepting another shard's equal names as proof: an exchange leaves the names equal.
 - InnoDB's table ids and `CREATE_TIME`: the log has neither, and they differ on a promoted replica.
 
-**Left.** A rename together with `AFTER`, which restores the order of the names, leaves no difference. That is the [assumption on names](../../docs/guarantees.md#assumptions).
+A rename together with `AFTER`, which restores the order of the names, is [ACCESS52](access52-lost-log-hides-exchange.md).
 
 **Cost.** After a lost log, a table needs one `RELOAD TABLE` if it has such a counterpart, even without any rename.
 

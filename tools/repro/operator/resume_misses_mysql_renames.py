@@ -4,6 +4,7 @@
 P326, P327 and P330. After the backup, MySQL exchanges two tables' names, and gives a dropped column's name to another column.
 RESUME loads the tables by name, although the binary log has those statements. A role then reads a table and a column that it was
 never granted, and a running cluster refuses both. --control makes the backup after the migration. With --purge the log lacks it.
+With --reorder the two columns exchange their names and their positions instead, so that the definition stays the same.
 """
 
 import sys
@@ -18,6 +19,9 @@ from pgwire import SqlError
 
 MIGRATION = ("RENAME TABLE report TO swapped, draft TO report, swapped TO draft",
              "ALTER TABLE customer DROP phone", "ALTER TABLE customer RENAME COLUMN private_phone TO phone")
+if "--reorder" in sys.argv:
+    MIGRATION = (MIGRATION[0], "ALTER TABLE customer RENAME COLUMN phone TO private_phone, RENAME COLUMN private_phone TO phone",
+                 "ALTER TABLE customer MODIFY private_phone text AFTER phone")
 QUERIES = ("SELECT body FROM report", "SELECT phone FROM customer")
 
 

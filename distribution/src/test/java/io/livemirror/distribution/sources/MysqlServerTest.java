@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -190,6 +191,42 @@ class MysqlServerTest extends SourceTestBase {
             assertEqualAfterLoad(shard, "SELECT * FROM " + name);
         }
         cluster.execute("SET ROLE analyst; SELECT note, body, phone FROM item, report, customer");
+    }
+
+    @Test
+    void purgedExchangeOfNamesAndPositionsOpensNoOtherColumn() throws Exception {
+        MysqlShard shard = MysqlShard.create(server);
+        List<String> exchangedNames = List.of("granted", "viewed", "excluded", "filtered", "open");
+        shard.execute("CREATE TABLE unchanged (id int PRIMARY KEY, phone text, private_phone text)");
+        for (String name : exchangedNames) {
+            // Different definitions rule out an exchange of the tables.
+            shard.execute(
+                    "CREATE TABLE %1$s (%1$s_id int PRIMARY KEY, phone text, private_phone text)".formatted(name));
+        }
+        cluster.execute(shard.formatCreateSource());
+        queryAfterLoad("SELECT 1 FROM unchanged, granted, viewed, excluded, filtered, open");
+        cluster.execute("""
+                CREATE ROLE caller; GRANT SELECT (phone) ON unchanged, granted TO caller; GRANT SELECT ON open, filtered TO caller;
+                CREATE VIEW phones AS SELECT phone FROM viewed; CREATE VIEW open_phones AS SELECT phone FROM open;
+                GRANT SELECT ON phones, open_phones TO caller; ALTER TABLE excluded DROP private_phone;
+                ALTER TABLE filtered ENABLE ROW LEVEL SECURITY; CREATE POLICY listed ON filtered USING (phone <> '')""");
+        // CREATE_TIME has whole seconds.
+        shard.queryRows("SELECT sleep(1)");
+        executeAndPurge(
+                shard,
+                exchangedNames.stream()
+                        .map(
+                                "ALTER TABLE %1$s RENAME COLUMN phone TO private_phone, RENAME COLUMN private_phone TO phone; ALTER TABLE %1$s MODIFY private_phone text AFTER phone"
+                                        ::formatted)
+                        .collect(Collectors.joining(";")));
+        cluster.execute("ALTER SOURCE " + shard.name() + " RELOAD");
+        queryAfterLoad("SELECT 1 FROM unchanged, open");
+
+        for (String name : exchangedNames.subList(0, 4)) {
+            assertThatThrownBy(() -> queryMirror("TABLE " + name)).hasMessageContaining("can have been renamed from");
+            cluster.execute("ALTER SOURCE %s RELOAD TABLE %s".formatted(shard.name(), name));
+            queryAfterLoad("SELECT 1 FROM " + name);
+        }
     }
 
     private static void executeAndPurge(MysqlShard shard, String script) throws Exception {

@@ -25,13 +25,15 @@ import org.jspecify.annotations.Nullable;
  * @param pendingNames the names whose definition only a reading of the server can tell. A known table keeps its last one meanwhile.
  * @param workTableNames the existing tables that {@link #isWorkTable} accepts; stored only at feature level 4
  * @param maxUnmatchedNumbers by table id, the number of the last column that a reading added to the known ones; empty below level 4
+ * @param creationTimes by table name, the server's CREATE_TIME, which each rebuild changes, at or before the position; stored only at level 4
  */
 public record DatabaseSchema(
         Map<String, MysqlTable> tablesByName,
         Set<String> pendingNames,
         int nextTableId,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> workTableNames,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Integer> maxUnmatchedNumbers)
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Integer> maxUnmatchedNumbers,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> creationTimes)
         implements PublishedTables {
     public static final DatabaseSchema EMPTY = new DatabaseSchema(Map.of(), Set.of(), PublishedTable.FIRST_USER_OID);
     private static final Pattern WORK_TABLE_NAME = Pattern.compile("_.+_(gho|ghc|ghk|del|new|old)");
@@ -39,10 +41,11 @@ public record DatabaseSchema(
     public DatabaseSchema {
         workTableNames = Objects.requireNonNullElse(workTableNames, Set.of());
         maxUnmatchedNumbers = Objects.requireNonNullElse(maxUnmatchedNumbers, Map.of());
+        creationTimes = Objects.requireNonNullElse(creationTimes, Map.of());
     }
 
     public DatabaseSchema(Map<String, MysqlTable> tablesByName, Set<String> pendingNames, int nextTableId) {
-        this(tablesByName, pendingNames, nextTableId, Set.of(), Map.of());
+        this(tablesByName, pendingNames, nextTableId, Set.of(), Map.of(), Map.of());
     }
 
     /** Returns the names of the tables whose rows the mirror lacks because it has no current definition. */
@@ -92,6 +95,20 @@ public record DatabaseSchema(
         return true;
     }
 
+    /** After a lost log, the first schema has only the creation times that have not changed. */
+    @Override
+    public boolean mayHaveReorderedColumns(PublishedTable table) {
+        return !creationTimes.containsKey(
+                Objects.requireNonNull(findTable(table)).name());
+    }
+
+    public DatabaseSchema withCreationTimes(Map<String, String> times) {
+        Map<String, String> knownTimes = new TreeMap<>(times);
+        knownTimes.keySet().retainAll(tablesByName.keySet());
+        return new DatabaseSchema(
+                tablesByName, pendingNames, nextTableId, workTableNames, maxUnmatchedNumbers, knownTimes);
+    }
+
     @Override
     public boolean wasConvertedInUtc(PublishedTable table, PublishedColumn column) {
         return Objects.requireNonNull(findTable(table))
@@ -116,7 +133,8 @@ public record DatabaseSchema(
                 adopted.put(table.name(), table);
             }
         }
-        return new DatabaseSchema(adopted, pendingNames, nextTableId, workTableNames, maxUnmatchedNumbers);
+        return new DatabaseSchema(
+                adopted, pendingNames, nextTableId, workTableNames, maxUnmatchedNumbers, creationTimes);
     }
 
     /** Returns the schema in which each name that {@code isCurrent} accepts has the definition of {@code reading}, or none. */
@@ -152,7 +170,8 @@ public record DatabaseSchema(
                                 workTableNames.stream().filter(isCurrent.negate()),
                                 reading.keySet().stream().filter(isCurrent.and(DatabaseSchema::isWorkTable)))
                         .collect(Collectors.toSet()),
-                computeMaxUnmatchedNumbers(adopted));
+                computeMaxUnmatchedNumbers(adopted),
+                creationTimes);
     }
 
     private Map<Integer, Integer> computeMaxUnmatchedNumbers(Map<String, MysqlTable> adopted) {
@@ -178,14 +197,15 @@ public record DatabaseSchema(
                 pending.add(name);
             }
         }
-        return new DatabaseSchema(reloaded, pending, nextTableId, workTableNames, maxUnmatchedNumbers);
+        return new DatabaseSchema(reloaded, pending, nextTableId, workTableNames, maxUnmatchedNumbers, creationTimes);
     }
 
     /** Returns the schema after an event that can have changed the rows of any table. */
     public DatabaseSchema withReloads() {
         Map<String, MysqlTable> reloaded = new TreeMap<>(tablesByName);
         reloaded.replaceAll((_, table) -> table.withReload());
-        return new DatabaseSchema(reloaded, pendingNames, nextTableId, workTableNames, maxUnmatchedNumbers);
+        return new DatabaseSchema(
+                reloaded, pendingNames, nextTableId, workTableNames, maxUnmatchedNumbers, creationTimes);
     }
 
     /** Returns whether a column of {@code old} has a name in {@code table} that {@code old} lacks. */

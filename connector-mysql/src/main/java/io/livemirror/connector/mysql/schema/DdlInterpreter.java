@@ -63,7 +63,8 @@ public final class DdlInterpreter {
                         interpreter.pendingNames,
                         schema.nextTableId(),
                         interpreter.workTableNames,
-                        schema.maxUnmatchedNumbers()),
+                        schema.maxUnmatchedNumbers(),
+                        schema.creationTimes()),
                 interpreter.affectedNames,
                 interpreter.truncatedTable);
     }

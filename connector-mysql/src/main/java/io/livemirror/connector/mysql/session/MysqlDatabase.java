@@ -125,6 +125,17 @@ public final class MysqlDatabase implements SourceDatabase {
                                 null,
                                 context.hasFeatureLevel4()),
                         _ -> true);
+        if (replayed == null && context.hasFeatureLevel4()) {
+            Map<String, String> times = SchemaReader.readCreationTimes(
+                    context.control(), context.server().getDatabaseName());
+            if (saved.stateId() != 0) {
+                Map<String, String> savedTimes = savedState == null
+                        ? Map.of()
+                        : getCheckpoint(savedState).schema().creationTimes();
+                times.entrySet().retainAll(savedTimes.entrySet());
+            }
+            schema = schema.withCreationTimes(times);
+        }
         StreamPosition position = new StreamPosition(run, run.firstOffset());
         LastTransaction last = HistoryChecker.readLastTransaction(context, position, null);
         Map<String, TableMapping> mappings = new SourceReload(source, context.scope(), log)

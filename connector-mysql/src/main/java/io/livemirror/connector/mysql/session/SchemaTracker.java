@@ -154,17 +154,19 @@ final class SchemaTracker {
         start.waitUntilVisible(connection, scope);
         Map<String, MysqlTable> reading = SchemaReader.readTables(
                 connection, context.server().getDatabaseName(), tableName, context.hasFeatureLevel4());
+        Map<String, String> creationTimes = tableName == null && context.hasFeatureLevel4()
+                ? SchemaReader.readCreationTimes(connection, context.server().getDatabaseName())
+                : null;
         // Without its privilege, the user would take the tables for dropped.
         ServerRequirements.requireReadAccess(context.server(), connection);
         fences.waitForStream(scope);
-        tables.runLocked(
-                context.scope(),
-                () -> commitSchema(
-                        position,
-                        schema.adoptReading(
-                                reading,
-                                name -> (tableName == null || tableName.equals(name))
-                                        && ddlOffsets.getOrDefault(name, 0L) <= start.offset())));
+        tables.runLocked(context.scope(), () -> {
+            DatabaseSchema adopted = schema.adoptReading(
+                    reading,
+                    name -> (tableName == null || tableName.equals(name))
+                            && ddlOffsets.getOrDefault(name, 0L) <= start.offset());
+            commitSchema(position, creationTimes == null ? adopted : adopted.withCreationTimes(creationTimes));
+        });
     }
 
     private void reconcileTables() {

@@ -2,9 +2,14 @@ package io.livemirror.connector.runtime.schema;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.RoleRights;
+import io.livemirror.catalog.RowSecurity;
+import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.connector.runtime.schema.PublicationReconciler.Input;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.core.schema.ViewBinding;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +57,64 @@ public final class LostRenames {
             return problem;
         }
         String rename = findRenamedColumn(namesake.source(), table);
+        if (rename == null && input.publication().mayHaveReorderedColumns(table)) {
+            rename = findExchangedColumn(namesake);
+        }
         return rename == null ? null : "its " + rename + REMEDY;
+    }
+
+    /** Two columns of one type can have exchanged their names and positions, which leaves the definition as it was. */
+    private @Nullable String findExchangedColumn(TableMapping former) {
+        List<PublishedColumn> columns = listCommonColumns(former.source(), table);
+        Set<Integer> guardedIds = listGuardedColumnIds();
+        List<RoleRights> rights = catalog.roles().values().stream()
+                .filter(role -> role.grants().stream()
+                        .anyMatch(grant -> grant.objectId() == tableId
+                                && !grant.columnIds().isEmpty()))
+                .map(role -> new RoleRights(catalog, role))
+                .toList();
+        for (PublishedColumn column : columns) {
+            int columnId = former.columnIds().getOrDefault(column.number(), 0);
+            for (PublishedColumn other : columnId == 0 ? List.<PublishedColumn>of() : columns) {
+                int otherId = former.columnIds().getOrDefault(other.number(), 0);
+                if (!other.equals(column)
+                        && other.type().equals(column.type())
+                        && table.keyNames().contains(column.name())
+                                == former.source().keyNames().contains(other.name())
+                        && (otherId == 0
+                                || guardedIds.contains(columnId)
+                                || rights.stream()
+                                        .anyMatch(role -> role.canSelectColumn(tableId, columnId)
+                                                && !role.canSelectColumn(tableId, otherId)))) {
+                    return "column \"%s\" can have been renamed from \"%s\"".formatted(column.name(), other.name());
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns the columns that the table's views and policies use, if some role can read less of the table than of those. */
+    private Set<Integer> listGuardedColumnIds() {
+        Set<Integer> columnIds = new HashSet<>();
+        for (ViewDefinition view : catalog.views().values()) {
+            if (!view.referencedRelationIds().contains(tableId)
+                    || !(view.schemaName().equals(RowSecurity.SCHEMA_NAME)
+                            || GrantRevoker.createExposureTest(catalog, view.id())
+                                    .test(tableId))) {
+                continue;
+            }
+            ViewBinding binding = view.binding();
+            if (binding == null) {
+                return catalog.bindings().getOrigin(tableId).sourceColumnNames().keySet();
+            }
+            binding.references().stream()
+                    .filter(reference -> reference.relationIndex() >= 0
+                            && view.referencedRelationIds().get(reference.relationIndex()) == tableId)
+                    .flatMap(reference -> reference.columns().stream())
+                    .forEach(column ->
+                            columnIds.add(column.getTarget(input.sourceId()).id()));
+        }
+        return columnIds;
     }
 
     private @Nullable String findUnconfirmedProblem(TableMapping mapping) {

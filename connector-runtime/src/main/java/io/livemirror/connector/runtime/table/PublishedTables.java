@@ -23,6 +23,11 @@ public interface PublishedTables {
         return false;
     }
 
+    /** Returns false if the lost part of the log is known not to have moved a column of {@code table}. */
+    default boolean mayHaveReorderedColumns(PublishedTable table) {
+        return false;
+    }
+
     /** Returns the partitions of {@link #tables} that the stream names. */
     default List<PublishedTable> partitions() {
         return List.of();
