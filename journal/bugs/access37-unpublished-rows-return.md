@@ -12,7 +12,7 @@ Those follow that table until it is dropped or stands for other rows. They apply
 
 **Rejected.** Passing the former mapping to the reconciler again, which would rename and claim mirrored tables. Keeping every removed OID: rotated partitions would grow the catalog without a bound.
 
-**Left.** A relation that left before feature level 4 is not recorded. An existing parent keeps mirroring a column that its new member had excluded. A member's columns are matched by name.
+**Left.** A relation that left before feature level 4 is not recorded. A member's columns are matched by name.
 
 **Cost.** Each full reading lists the database's table OIDs, and each such departure is a catalog version.
 

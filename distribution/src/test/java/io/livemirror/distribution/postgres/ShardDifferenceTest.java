@@ -8,6 +8,7 @@ import io.livemirror.distribution.fixture.ChangeLog;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The mirror shows no value that a source does not have, whatever the other sources, the types and the settings are. */
@@ -256,6 +257,46 @@ class ShardDifferenceTest extends TwoShardTestBase {
         shard.execute(migration);
         assertThat(queryShards("SELECT column_name FROM information_schema.columns WHERE table_name LIKE 'archive%'"))
                 .containsExactly("id");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE item ATTACH PARTITION member DEFAULT|false
+            ALTER TABLE sealed DETACH PARTITION sealed_0; ALTER TABLE item ATTACH PARTITION sealed_0 DEFAULT|true
+            """)
+    void parentFailsUntilItsNewMembersExclusionIsTakenOrEnded(String migration, boolean isEnded) throws Exception {
+        shard.execute("""
+                CREATE TABLE item (id int PRIMARY KEY, secret text) PARTITION BY RANGE (id);
+                CREATE TABLE sealed (LIKE item INCLUDING ALL) PARTITION BY RANGE (id); CREATE TABLE sealed_0 PARTITION OF sealed DEFAULT;
+                CREATE TABLE member (LIKE item INCLUDING ALL); INSERT INTO member VALUES (1, 'x'); INSERT INTO sealed VALUES (1, 'x')""");
+        cluster.execute(shard.formatCreateSource());
+        waitForLoads();
+        cluster.execute("ALTER TABLE member DROP secret; ALTER TABLE sealed DROP secret");
+        waitForLoads();
+        shard.execute(migration);
+        assertThatThrownBy(() -> queryShards("TABLE item")).hasMessageContaining("excluded columns \"secret\"");
+        shard.execute("ALTER TABLE item RENAME secret TO note");
+        assertThatThrownBy(() -> queryShards("TABLE item")).hasMessageContaining("excluded columns \"note\"");
+
+        cluster.execute(isEnded ? "ALTER SOURCE " + shard.name() + " RELOAD TABLE item" : "ALTER TABLE item DROP note");
+        waitForLoads();
+        assertThat(queryShards("TABLE item")).containsExactly(isEnded ? "1|x" : "1");
+    }
+
+    @Test
+    void silentStagedSourceDoesNotMakeAConvertedColumnOpaque() throws Exception {
+        shard.execute(
+                "CREATE TYPE status AS ENUM ('new', 'done'); CREATE TABLE item (id int PRIMARY KEY, status text); INSERT INTO item VALUES (1, 'done'), (2, 'new')");
+        cluster.execute(shard.formatCreateSource());
+        cluster.execute("CREATE SOURCE silent WITH (staged = true)");
+        try {
+            waitForLoads();
+            shard.execute("ALTER TABLE item ALTER status TYPE status USING status::status");
+            waitForLoads();
+            assertThat(queryShards("SELECT id FROM item ORDER BY status")).containsExactly("2", "1");
+        } finally {
+            cluster.execute("DROP SOURCE silent");
+        }
     }
 
     @Test

@@ -275,22 +275,33 @@ public final class PublicationReconciler {
     /** Handles the mirrored tables that have become members of {@code parent}, if that is mirrored already. */
     private void restrictParent(PublishedTable parent) {
         Integer parentId = tableIdsByOid.get(parent.oid());
-        TableMapping previous = mappingsByOid.get(parent.oid());
-        if (parentId == null || isStaged()) {
-            return;
-        }
-        for (long memberOid : parent.hierarchy().members().keySet()) {
-            if (previous != null && previous.source().hierarchy().members().containsKey(memberOid)) {
-                continue;
-            }
-            // The rows were those of a mirrored table of their own, or of another parent.
-            input.mappings.values().stream()
-                    .filter(mapping -> mapping.source().oid() == (int) memberOid
-                            || mapping.source().hierarchy().members().containsKey(memberOid))
-                    .map(this::findCurrentTableId)
-                    .filter(formerId -> formerId != 0 && !formerId.equals(parentId))
+        if (parentId != null && !isStaged()) {
+            listFormerTableIds(parent, parentId)
                     .forEach(formerId -> GrantRevoker.restrictParent(editor, base, formerId, parentId));
         }
+    }
+
+    /** Returns the mirrored tables that had the rows of the new members of {@code parent}: their own, or another parent. */
+    private List<Integer> listFormerTableIds(PublishedTable parent, int parentId) {
+        TableMapping previous = mappingsByOid.get(parent.oid());
+        return parent.hierarchy().members().keySet().stream()
+                .filter(memberOid -> previous == null
+                        || !previous.source().hierarchy().members().containsKey(memberOid))
+                .flatMap(memberOid -> input.mappings.values().stream()
+                        .filter(mapping -> mapping.source().oid() == memberOid.intValue()
+                                || mapping.source().hierarchy().members().containsKey(memberOid)))
+                .map(this::findCurrentTableId)
+                .filter(formerId -> formerId != 0 && formerId != parentId)
+                .distinct()
+                .toList();
+    }
+
+    private Set<String> listMemberExclusions(PublishedTable parent, int parentId) {
+        Set<String> names = removedTables.listMemberExclusions(parent, parentId);
+        listFormerTableIds(parent, parentId)
+                .forEach(formerId ->
+                        names.addAll(base.bindings().getOrigin(formerId).excludedColumnNames()));
+        return names;
     }
 
     private boolean isMirroredPartition(PublishedTable table) {
@@ -457,7 +468,8 @@ public final class PublicationReconciler {
         boolean wasMember = (previous == null || ATTACHED.equals(previous.problem()))
                 ? isMember(table, input.mappings.values().stream().map(TableMapping::source))
                 : previous.wasMember();
-        return new TableReconciler(input, editor, tableId, table).reconcileTable(previous, wasMember);
+        return new TableReconciler(input, editor, tableId, table, listMemberExclusions(table, tableId))
+                .reconcileTable(previous, wasMember);
     }
 
     /** Every source reconciles after each change to the catalog, while its stream waits, so this must spare most tables. */

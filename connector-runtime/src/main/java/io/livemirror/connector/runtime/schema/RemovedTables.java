@@ -81,6 +81,20 @@ final class RemovedTables {
         return names;
     }
 
+    /** Returns the excluded columns of the members that return in {@code parent}, unless they left its mirrored table {@code parentId}. */
+    Set<String> listMemberExclusions(PublishedTable parent, int parentId) {
+        Set<String> names = new HashSet<>();
+        for (RemovedTable removed : findTables(parent)) {
+            Restrictions restrictions = removed.restrictions();
+            if (restrictions != null
+                    && !removed.oids().contains(parent.oid())
+                    && TableReplacement.findCurrentId(base, removed.tableId()) != parentId) {
+                names.addAll(restrictions.excludedColumnNames());
+            }
+        }
+        return names;
+    }
+
     /** Returns null for a new column that reuses a name. A parent and its members share names, but no column numbers. */
     private static @Nullable String findFormerName(RemovedTable removed, PublishedTable table, PublishedColumn column) {
         if (removed.tableOid() != table.oid()) {

@@ -52,12 +52,16 @@ final class TableReconciler {
     private final CatalogEditor catalog;
     private final PublishedTable table;
     private final MirroredTable mirrored;
+    private final Set<String> memberExclusions;
     private int tableId;
     private Set<Integer> keyColumnIds;
     private List<TableBinding> activeBindings = List.of();
     private boolean isReplaced;
 
-    TableReconciler(Input input, CatalogEditor catalog, int tableId, PublishedTable table) {
+    /** {@code memberExclusions} are the excluded columns of the table's new partitions and children. */
+    TableReconciler(
+            Input input, CatalogEditor catalog, int tableId, PublishedTable table, Set<String> memberExclusions) {
+        this.memberExclusions = memberExclusions;
         this.input = input;
         this.catalog = catalog;
         this.tableId = tableId;
@@ -117,6 +121,10 @@ final class TableReconciler {
         String problem = table.keyProblem() != null ? "it " + table.keyProblem() : followKey(columnIds);
         String renameProblem = new LostRenames(input, mirrored.catalog, tableId, table).findProblem(previous);
         problem = renameProblem == null ? problem : renameProblem;
+        boolean isReloaded = previous != null && previous.reloadCount() != reloadCount;
+        String exclusionProblem = MemberExclusions.findProblem(
+                table, columnIds, memberExclusions, isReloaded ? TableBinding.NONE : mirrored.oldBinding);
+        problem = exclusionProblem == null ? problem : exclusionProblem;
         Map<Integer, String> typeProblems = new HashMap<>();
         for (PublishedColumn column : table.columns()) {
             ColumnSchema target = mirrored.findColumn(columnIds.getOrDefault(column.number(), 0));
