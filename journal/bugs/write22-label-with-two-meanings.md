@@ -12,5 +12,4 @@
 - **Tests.** `SavedTableTest.labelWithTwoMeaningsIsNotStoredUntilTheLastShardHasRenamedIt` and `tableThatIsCreatedDuringARenameFollowsIt`.
 - **Second fix.** An independent test found that this fix rewrote a copied value when a lagging shard gained a label that the leading one had reused earlier. A column now follows at a reuse only if no source
   had reused that label before: `SavedTableTest.copyKeepsAReusedLabelThatALaggingShardGainsLater`.
-- **Open.** If the leading shard has exchanged two labels, a copy from between the other's steps still gets a wrong value (`copied_enum_follows_lagging_shard.py --case exchanged_labels`). Both shards then have
-  all labels, so the renames count as completed, and the lagging shard looks like the leading one.
+- **Third fix.** [WRITE25](write25-exchanged-enum-labels.md) replaced the recorded renames with identities of the values.

@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  * @param unknownDefaults by the id of a column whose value is unknown in the rows of a source that lacks it, the finished sources for
  *     which RELOAD TABLE has accepted NULL; empty below feature level 4
  * @param unexchangedSourceIds the sources that have yet to repeat another's exchange of this table's name; empty below feature level 4
- * @param pendingLabelRenames by the id of an enum column, the new label of each value that only some sources have renamed, by its former
- *     label; empty below feature level 4
+ * @param enumValues by the id of an enum column with a value that only some sources have renamed, their definitions; empty below feature
+ *     level 4
  */
 public record TableOrigin(
         List<Group> groups,
@@ -64,7 +64,7 @@ public record TableOrigin(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> columnAliases,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Set<Integer>> unknownDefaults,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> unexchangedSourceIds,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Map<String, String>> pendingLabelRenames) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Set<EnumValues>> enumValues) {
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
@@ -83,11 +83,14 @@ public record TableOrigin(
         columnAliases = Objects.requireNonNullElse(columnAliases, Map.of());
         unknownDefaults = Objects.requireNonNullElse(unknownDefaults, Map.of());
         unexchangedSourceIds = Objects.requireNonNullElse(unexchangedSourceIds, Set.of());
-        pendingLabelRenames = Objects.requireNonNullElse(pendingLabelRenames, Map.of());
+        enumValues = Objects.requireNonNullElse(enumValues, Map.of());
     }
 
     /** The sources that have one binding. */
     public record Group(TableBinding binding, Set<Integer> sourceIds) {}
+
+    /** One definition of an enum. Its {@code valueIds} are equal for the same value in other definitions, whatever its label is there. */
+    public record EnumValues(List<String> labels, List<String> valueIds) {}
 
     /** A mutable copy, with the bindings by source id. */
     public static final class Builder {
@@ -110,7 +113,7 @@ public record TableOrigin(
         public final Map<String, String> columnAliases;
         public final Map<Integer, Set<Integer>> unknownDefaults;
         public final Set<Integer> unexchangedSourceIds;
-        public final Map<Integer, Map<String, String>> pendingLabelRenames;
+        public final Map<Integer, Set<EnumValues>> enumValues;
         public boolean createdStaged;
 
         /** Omits the sources that {@code catalog} does not have. */
@@ -134,7 +137,7 @@ public record TableOrigin(
             columnAliases = new HashMap<>(origin.columnAliases);
             unknownDefaults = new HashMap<>(origin.unknownDefaults);
             unexchangedSourceIds = new HashSet<>(origin.unexchangedSourceIds);
-            pendingLabelRenames = new HashMap<>(origin.pendingLabelRenames);
+            enumValues = new HashMap<>(origin.enumValues);
             Set<Integer> sourceIds = catalog.sources().keySet();
             bindings.keySet().retainAll(sourceIds);
             revertMicros.keySet().retainAll(sourceIds);
@@ -186,7 +189,7 @@ public record TableOrigin(
                     Map.copyOf(columnAliases),
                     Map.copyOf(unknownDefaults),
                     Set.copyOf(unexchangedSourceIds),
-                    Map.copyOf(pendingLabelRenames));
+                    Map.copyOf(enumValues));
         }
     }
 

@@ -5,7 +5,6 @@ import io.livemirror.catalog.LabelMap;
 import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.schema.ColumnSchema;
-import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.EnumType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.relation.KnownEnums;
@@ -36,51 +35,26 @@ public final class EnumColumns {
     /** The migrations from a definition that no active source has any more. */
     private final List<Migration> lastMigrations;
 
-    /** By a former merged type, its successor if a source has just reused one of its labels. */
+    /** By a type that was merged during a rename, its successor. */
     private final Map<EnumType, Successor> reuseSuccessors = new HashMap<>();
 
     private final List<Migration> migrations;
     private final boolean canRename;
 
-    /** {@code migrations} have led from the mirrored tables of {@code before} to those of {@code catalog}. */
-    public EnumColumns(Catalog before, Catalog catalog, List<Migration> migrations) {
+    /** {@code migrations} have led from the mirrored tables of {@code before} to those of {@code catalog}, and imply {@code mergedMigrations}. */
+    public EnumColumns(Catalog before, Catalog catalog, List<Migration> migrations, List<Migration> mergedMigrations) {
         this.migrations = migrations;
         canRename = catalog.features().hasLevel4();
         previousTypes = listMirroredTypes(before);
         mirroredTypes = listMirroredTypes(catalog);
-        catalog.tables().values().forEach(table -> addReuseSuccessors(before, catalog, table.schema()));
+        mergedMigrations.forEach(migration ->
+                reuseSuccessors.put(migration.previous, new Successor(migration.current, migration.renamedLabels)));
         Set<EnumType> leftTypes = listSourceTypes(before);
         leftTypes.removeAll(listSourceTypes(catalog));
         lastMigrations = migrations.stream()
                 .filter(migration ->
                         leftTypes.contains(migration.previous) && (canRename || migration.renamedLabels.isEmpty()))
                 .toList();
-    }
-
-    /** A column that was created during a rename has the value under both labels, so it must follow before one means another value. */
-    private void addReuseSuccessors(Catalog before, Catalog catalog, TableSchema table) {
-        TableSchema previous = before.findTableSchema(table.id());
-        for (ColumnSchema column : table.columns()) {
-            Map<String, String> renames = new HashMap<>(ReusedLabels.findRenames(catalog, table.id(), column.id()));
-            renames.keySet()
-                    .removeAll(ReusedLabels.findRenames(before, table.id(), column.id())
-                            .keySet());
-            // If a lagging source has only now gained the label, the stored one already stands for the later value.
-            Set<List<String>> definitions =
-                    ReusedLabels.listDefinitions(before, before.bindings().getOrigin(table.id()), column.id());
-            renames.entrySet()
-                    .removeIf(rename -> definitions.stream()
-                            .anyMatch(
-                                    labels -> labels.contains(rename.getKey()) && labels.contains(rename.getValue())));
-            int index = previous == null || renames.isEmpty() ? -1 : previous.findColumnIndex(column.id());
-            if (previous != null
-                    && index >= 0
-                    && previous.columns().get(index).type().details() instanceof EnumType merged
-                    && column.type().details() instanceof EnumType type
-                    && merged.getLabels().containsAll(renames.values())) {
-                reuseSuccessors.put(merged, new Successor(type, renames));
-            }
-        }
     }
 
     private static Set<EnumType> listSourceTypes(Catalog catalog) {
@@ -108,7 +82,10 @@ public final class EnumColumns {
         WritableTable followed = table;
         for (ColumnSchema column : table.getSchema().columns()) {
             if (column.type().details() instanceof EnumType type && reuseSuccessors.containsKey(type)) {
-                followed = redefineColumn(followed, column, reuseSuccessors.get(type));
+                Successor successor = reuseSuccessors.get(type);
+                followed = successor.equals(new Successor(type, Map.of()))
+                        ? followed
+                        : redefineColumn(followed, column, successor);
             } else if (column.type().details() instanceof EnumType type && !mirroredTypes.contains(type)) {
                 List<Successor> successors = mirroredTypes.stream()
                         .flatMap(candidate -> Stream.ofNullable(tryFollow(type, candidate)))

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.distribution.fixture.Sql;
 import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -187,6 +189,55 @@ class SavedTableTest extends TwoShardTestBase {
         cluster.execute("CREATE SCHEMA w AUTHORIZATION livemirror; CREATE TABLE w.saved AS TABLE parcel");
         migrateShard(second, laterRenames);
         assertThat(cluster.queryRows(SAVED_LABELS)).containsExactly("1|done", "1|done", "2|closed", "2|closed");
+    }
+
+    /** A table is created after each step. Those in which a label has two meanings, or the orders conflict, refuse it. */
+    @Test
+    void copyIsRefusedOrFollowsAnExchangeOfLabels() throws Exception {
+        mirrorShards(CREATE_PARCELS);
+        cluster.execute("CREATE SCHEMA w AUTHORIZATION livemirror");
+        List<Integer> copiedSteps = new ArrayList<>();
+        int step = 0;
+        for (Shard source : shards) {
+            for (String rename : List.of("'new' TO 'x'", "'done' TO 'new'", "'x' TO 'done'")) {
+                migrateShard(source, "ALTER TYPE status RENAME VALUE " + rename);
+                try {
+                    cluster.execute("CREATE TABLE w.saved_%d AS TABLE parcel".formatted(++step));
+                    copiedSteps.add(step);
+                } catch (SQLException exception) {
+                    assertThat(exception.getMessage()).contains("migrate the other sources");
+                }
+            }
+        }
+        assertThat(copiedSteps).containsExactly(1, 5, 6);
+        for (int copiedStep : copiedSteps) {
+            assertThat(cluster.queryRows(
+                            "SELECT id, status, s.history FROM w.saved_%d s JOIN parcel USING (id, status) ORDER BY 1"
+                                    .formatted(copiedStep)))
+                    .hasSize(8)
+                    .containsOnly("1|done|{done}", "2|new|{done,NULL,new}");
+        }
+    }
+
+    @Test
+    void copyFollowsARenameThatTheLastShardCommitsWithAReuse() throws Exception {
+        mirrorShards(CREATE_PARCELS);
+        migrateShard(shard, RENAME_DONE);
+        cluster.execute("CREATE SCHEMA w AUTHORIZATION livemirror; CREATE TABLE w.saved AS TABLE parcel");
+        migrateShard(second, RENAME_DONE + ";" + ADD_DONE);
+        migrateShard(shard, ADD_DONE);
+        assertThat(cluster.queryRows(SAVED_LABELS)).containsExactly("1|new", "1|new", "2|delivered", "2|delivered");
+    }
+
+    @Test
+    void copyKeepsTheLeadingDefinitionWhileALabelHasTwoMeanings() throws Exception {
+        String lastRenames =
+                "ALTER TYPE status RENAME VALUE 'delivered' TO 'closed'; ALTER TYPE status RENAME VALUE 'done' TO 'delivered'";
+        mirrorShards(CREATE_PARCELS);
+        migrateShard(shard, RENAME_DONE, ADD_DONE, lastRenames);
+        cluster.execute("CREATE SCHEMA w AUTHORIZATION livemirror; CREATE TABLE w.saved AS TABLE parcel");
+        migrateShard(second, RENAME_DONE, ADD_DONE, lastRenames);
+        assertThat(queryShards(JOIN)).containsExactly("1|new|{new}", "2|closed|{new,NULL,closed}");
     }
 
     @Test

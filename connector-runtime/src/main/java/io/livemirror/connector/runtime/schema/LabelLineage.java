@@ -129,12 +129,13 @@ final class LabelLineage {
     /** Makes the writable tables follow the edit of the mirrored tables of {@code before}. */
     static void updateWritableTables(Input input, Catalog before, CatalogEditor editor) {
         List<EnumColumns.Migration> migrations = listMigrations(input, before);
-        ReusedLabels.updateRenames(editor, input.sourceId(), migrations);
+        List<EnumColumns.Migration> mergedMigrations =
+                ReusedLabels.updateRenames(before, editor, input.sourceId(), migrations);
         List<WritableTable> writableTables = before.getWorkspaces().tables().values().stream()
                 .filter(EnumColumns::hasEnum)
                 .toList();
         if (!writableTables.isEmpty()) {
-            EnumColumns columns = new EnumColumns(before, editor.getCatalog(), migrations);
+            EnumColumns columns = new EnumColumns(before, editor.getCatalog(), migrations, mergedMigrations);
             writableTables.forEach(table -> editor.putWritableTable(columns.followEnums(table)));
         }
     }
