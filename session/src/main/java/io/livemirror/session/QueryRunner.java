@@ -477,7 +477,11 @@ final class QueryRunner {
             boolean isAnalyzed,
             Supplier<@Nullable TransactionSnapshot> sharedSnapshot) {
         if (options.hasAsOfTimestamp() && !listTables(plan).isEmpty()) {
-            snapshots.requireHeldDefinitions(plan.query.reads(), plan.committedCatalog, options);
+            snapshots.requireHeldDefinitions(
+                    plan.query.reads(),
+                    plan.committedCatalog,
+                    options,
+                    state.settings.getValue(Settings.AS_OF_DEFINITION_VERSION));
         }
         // A client such as Trino unites one such query per source, and would get each row of the table from all of
         // them.

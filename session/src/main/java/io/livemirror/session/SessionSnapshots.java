@@ -59,13 +59,19 @@ final class SessionSnapshots {
         return options;
     }
 
-    /** Fails if a query at {@code as_of_timestamp} would read other sources, tables or columns than the snapshot's holder. */
-    void requireHeldDefinitions(List<RelationRead> reads, Catalog catalog, SnapshotOptions options) {
+    /**
+     * Fails if a query at {@code as_of_timestamp} would read other sources, tables or columns than the snapshot's holder. Unless it is 0,
+     * {@code definitionVersion} is the holder's, which a lease states only while its gateway runs.
+     */
+    void requireHeldDefinitions(
+            List<RelationRead> reads, Catalog catalog, SnapshotOptions options, long definitionVersion) {
         for (long startNanos = System.nanoTime(); ; LockSupport.parkNanos(POLL_INTERVAL_NANOS)) {
-            long heldVersion = service.environment
-                    .gateway()
-                    .findLeasedDefinitionVersion(options.asOfTimestampMicros())
-                    .orElse(Long.MAX_VALUE);
+            long heldVersion = definitionVersion != 0
+                    ? definitionVersion
+                    : service.environment
+                            .gateway()
+                            .findLeasedDefinitionVersion(options.asOfTimestampMicros())
+                            .orElse(Long.MAX_VALUE);
             if (heldVersion >= catalog.definitionVersion()) {
                 return;
             }

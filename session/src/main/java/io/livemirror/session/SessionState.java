@@ -118,6 +118,9 @@ final class SessionState {
             return transaction.isReadOnly() ? "on" : "off";
         } else if (setting.equals(Settings.SNAPSHOT_TIMESTAMP)) {
             return snapshotText;
+        } else if (setting.equals(Settings.DEFINITION_VERSION)) {
+            return String.valueOf(
+                    service.environment.catalogService().getCatalog().definitionVersion());
         } else if (setting.equals(Settings.SESSION_AUTHORIZATION)) {
             return activity.getRoleName();
         } else if (setting.equals(Settings.IS_SUPERUSER)) {

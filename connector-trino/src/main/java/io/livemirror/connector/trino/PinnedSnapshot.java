@@ -32,6 +32,8 @@ final class PinnedSnapshot implements AutoCloseable {
     private final String selectedSources;
     private final String excludedSources;
     private final String timestamp;
+    /** 0 on a node of release 0.5.0. */
+    private final String definitionVersion;
     /** The reference tables, and those whose policies can read one. */
     private final List<List<String>> unsplitTableNames;
 
@@ -57,6 +59,8 @@ final class PinnedSnapshot implements AutoCloseable {
         selectedSources = sources.isEmpty()
                 ? requestedSources
                 : sources.stream().map(Source::name).collect(Collectors.joining(","));
+        definitionVersion = connection.queryText(
+                "SELECT coalesce(max(setting), '0') FROM pg_catalog.pg_settings WHERE name = 'definition_version'");
         connection.executeStatement("COMMIT");
         settings.put("snapshot_sources", selectedSources);
         connection.beginTransaction("REPEATABLE READ", settings);
@@ -110,6 +114,8 @@ final class PinnedSnapshot implements AutoCloseable {
                 Map.of(
                         "as_of_timestamp",
                         timestamp,
+                        "livemirror.as_of_definition_version",
+                        definitionVersion,
                         "snapshot_sources",
                         sourceNames,
                         "excluded_sources",

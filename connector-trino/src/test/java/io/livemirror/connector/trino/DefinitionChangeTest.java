@@ -77,6 +77,15 @@ class DefinitionChangeTest {
     }
 
     @Test
+    void replacedViewFailsTheQueryAfterItsPinHasEnded() throws SQLException {
+        mirror.executeNative("CREATE VIEW numbers AS SELECT id FROM item");
+        assertThatThrownBy(() -> queryAcrossDdl("SELECT id FROM numbers", """
+                        SELECT pg_terminate_backend(process_id) FROM system.pins;
+                        CREATE OR REPLACE VIEW numbers AS SELECT -id AS id FROM item"""))
+                .hasMessageContaining("relation \"numbers\" has been replaced");
+    }
+
+    @Test
     void addedColumnDoesNotAffectTheQuery() throws Exception {
         assertThat(queryAcrossDdl("SELECT id FROM item", "ALTER TABLE item ADD note text"))
                 .containsExactly("1");

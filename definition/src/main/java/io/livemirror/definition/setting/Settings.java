@@ -39,6 +39,15 @@ public final class Settings {
             SettingType.OPTIONAL_TIMESTAMP,
             "",
             "Reads the snapshot that an open transaction pins at this timestamp.");
+    /** Release 0.5.0 accepts this name as a user-defined one, so a client can set it during an upgrade. */
+    public static final Setting<Long> AS_OF_DEFINITION_VERSION = define(
+            "livemirror.as_of_definition_version",
+            SettingType.ROW_COUNT,
+            "0",
+            "With as_of_timestamp, a query fails if what it reads was replaced after this definition_version.");
+
+    public static final Setting<String> DEFINITION_VERSION =
+            define("definition_version", SettingType.STRING, "", "The version of this node's definitions.", READ_ONLY);
     public static final Setting<Boolean> ROW_SECURITY = define(
             "row_security",
             SettingType.BOOLEAN,
@@ -188,7 +197,7 @@ public final class Settings {
     }
 
     static boolean isUserDefined(String name) {
-        return name.indexOf('.') > 0 && name.length() < 128;
+        return name.indexOf('.') > 0 && name.length() < 128 && !SETTINGS_BY_KEY.containsKey(name);
     }
 
     private static <T> Setting<T> define(

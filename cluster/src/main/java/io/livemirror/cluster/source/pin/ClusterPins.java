@@ -468,7 +468,13 @@ public final class ClusterPins implements MessageReceiver {
                 ? leases.stream()
                         .filter(lease -> lease.isDurable() && !lease.sourceIds().isEmpty())
                         .map(lease -> new SnapshotLease(
-                                lease.id(), lease.timestampMicros(), new BitSet(), true, 0, 0, lease.tables()))
+                                lease.id(),
+                                lease.timestampMicros(),
+                                new BitSet(),
+                                true,
+                                0,
+                                lease.definitionVersion(),
+                                lease.tables()))
                         .toList()
                 : leases;
     }
