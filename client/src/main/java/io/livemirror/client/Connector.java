@@ -13,6 +13,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.nio.file.Path;
@@ -147,6 +148,16 @@ final class Connector {
             if (context.channel().isWritable()) {
                 listener.onWritable();
             }
+        }
+
+        /** A failed handshake closes the channel before {@link #exceptionCaught} runs. */
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake
+                    && handshake.cause() instanceof SSLException error) {
+                closeCause = "the TLS handshake failed: " + describeError(error);
+            }
+            context.fireUserEventTriggered(event);
         }
 
         @Override
