@@ -13,10 +13,8 @@ None has a script. "Read" means that the case comes from reading the code, and "
 | Clients | A password of only U+00AD, which SASLprep removes, fails with an internal error. | Seen |
 | Clients | `pg_cursors`, `pg_prepared_statements` and `information_schema.column_privileges` fail with `42P01`. | Seen |
 | Files | A Parquet export prints a library's warning per `numeric` column of up to 9 digits, and a load prints one per empty row group. | Seen |
-| Enums | A staged pushed source that had never sent anything made a column opaque after an enum conversion, until it was dropped. | Seen |
 | Snapshots | A snapshot is partial for a table that was intact at its timestamp, but was reloaded just afterwards. | Seen |
 | Operations | A node that reaches neither the object store nor a majority refuses logins, and `/health/warm` stays 200. | Read |
-| Queries | A restart of a query for memory, a stalled store or a lost snapshot repeats its side effects, such as `set_config`. | Read |
 | Queries | A restart for a query's cost class counts as a preemption, which delays its claim on memory by 3 s. | Read |
 | Kafka | `ALTER ... USING`, a `DELETE` of all rows and `VACUUM FULL` between two heartbeats open the snapshots between the first two with the old values. | Read |
 | Kafka | After a rename in two steps and a new snapshot, a column that was dropped on the mirror can return under another's name. | Read |
