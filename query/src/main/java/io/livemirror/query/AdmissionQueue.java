@@ -18,7 +18,8 @@ import java.util.function.Predicate;
  * Limits how many queries a gateway runs at a time, separately for each class of cost, so that no query waits behind much
  * more expensive ones. Within a class, roles take turns by their cost. Within a role, cheaper queries overtake for a bounded time.
  * A query that outgrows its class moves to the next. If that one is full, the query starts again in its queue, because underestimated queries
- * would otherwise run without a limit, and starve those that wait there. Thread-safe.
+ * would otherwise run without a limit, and starve those that wait there. The last class can stay full for hours, so one query of
+ * each role continues beside it instead, for as long as it holds little memory. Thread-safe.
  */
 final class AdmissionQueue {
     /** A query lets a later one of half its cost go first for this long. */
@@ -37,9 +38,15 @@ final class AdmissionQueue {
     /** A query that has used this much CPU time may run for hours. */
     private static final long MIN_LONG_COST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Queries that hold less on each node compete only for CPU time, which the scheduler divides by role. */
+    private static final long MAX_SMALL_QUERY_BYTES = 1 << 20;
+
     private final BooleanSupplier isUnderMemoryPressure;
     private final int maxRunningCount;
     private final List<CostClass> classes;
+    /** The small queries that have outgrown their class while the last one was full. */
+    private final Map<ResourceShare, Permit> smallQueries = new HashMap<>();
+
     private long tickCount;
 
     /** A role that runs queries in one class. */
@@ -158,6 +165,7 @@ final class AdmissionQueue {
         private final long expectedCostNanos;
         private final long deadlineNanos;
         private final LongSupplier measuredCostNanos;
+        private final LongSupplier heldBytes;
         private final BooleanSupplier isShortOfMemory;
         private final BooleanSupplier restarter;
         private final Runnable grantListener;
@@ -168,6 +176,7 @@ final class AdmissionQueue {
                 ResourceShare share,
                 long expectedCostNanos,
                 LongSupplier measuredCostNanos,
+                LongSupplier heldBytes,
                 BooleanSupplier isShortOfMemory,
                 BooleanSupplier restarter,
                 Runnable grantListener) {
@@ -178,6 +187,7 @@ final class AdmissionQueue {
             this.share = share;
             this.expectedCostNanos = expectedCostNanos;
             this.measuredCostNanos = measuredCostNanos;
+            this.heldBytes = heldBytes;
             this.isShortOfMemory = isShortOfMemory;
             this.restarter = restarter;
             this.grantListener = grantListener;
@@ -211,17 +221,18 @@ final class AdmissionQueue {
     /**
      * Returns a permit that is granted now or later. {@code grantListener} runs when it is, and must not block. While
      * {@code isShortOfMemory} holds, the role gets no more than its usual number of permits. {@code restarter} makes the query start again, or returns
-     * false if it cannot.
+     * false if it cannot. {@code heldBytes} is its memory on the node where it holds most.
      */
     synchronized Permit requestPermit(
             ResourceShare share,
             long expectedCostNanos,
             LongSupplier measuredCostNanos,
+            LongSupplier heldBytes,
             BooleanSupplier isShortOfMemory,
             BooleanSupplier restarter,
             Runnable grantListener) {
-        Permit permit =
-                new Permit(share, expectedCostNanos, measuredCostNanos, isShortOfMemory, restarter, grantListener);
+        Permit permit = new Permit(
+                share, expectedCostNanos, measuredCostNanos, heldBytes, isShortOfMemory, restarter, grantListener);
         permit.costClass.waiting.addElement(share, permit);
         permit.costClass.grantPermits();
         return permit;
@@ -230,20 +241,46 @@ final class AdmissionQueue {
     /** Moves the queries that have outgrown their class, and grants the permits that are due. */
     synchronized void onTick() {
         tickCount++;
+        for (Permit permit : List.copyOf(smallQueries.values())) {
+            if (permit.heldBytes.getAsLong() >= MAX_SMALL_QUERY_BYTES) {
+                smallQueries.remove(permit.share);
+                // The restart of a long query would lose an unbounded amount of work.
+                if (permit.measuredCostNanos.getAsLong() >= MIN_LONG_COST_NANOS) {
+                    classes.getLast().addRunning(permit);
+                } else {
+                    movePermit(permit, classes.getLast());
+                }
+            }
+        }
         for (CostClass costClass : classes) {
             for (Permit permit : List.copyOf(costClass.running)) {
                 long costNanos = permit.measuredCostNanos.getAsLong();
                 if (costNanos >= costClass.maxCostNanos) {
                     costClass.removeRunning(permit);
-                    CostClass nextClass = findClass(costNanos);
-                    if (!nextClass.isFullFor(permit) || !permit.restarter.getAsBoolean()) {
-                        nextClass.addRunning(permit);
-                    }
+                    movePermit(permit, findClass(costNanos));
                 }
             }
             costClass.grantPermits();
             costClass.grantExtraPermit();
         }
+    }
+
+    private void movePermit(Permit permit, CostClass nextClass) {
+        if (!nextClass.isFullFor(permit)) {
+            nextClass.addRunning(permit);
+        } else if (nextClass == classes.getLast() && mayRunAsSmallQuery(permit)) {
+            smallQueries.put(permit.share, permit);
+        } else if (!permit.restarter.getAsBoolean()) {
+            nextClass.addRunning(permit);
+        }
+    }
+
+    private boolean mayRunAsSmallQuery(Permit permit) {
+        return permit.heldBytes.getAsLong() < MAX_SMALL_QUERY_BYTES
+                && smallQueries.size() < maxRunningCount
+                && !smallQueries.containsKey(permit.share)
+                && !classes.getLast().runningRoles.containsKey(permit.share)
+                && !isUnderMemoryPressure.getAsBoolean();
     }
 
     synchronized int getWaitingCount() {
@@ -262,6 +299,7 @@ final class AdmissionQueue {
 
     private synchronized void releasePermit(Permit permit) {
         if (permit.isGranted) {
+            smallQueries.remove(permit.share, permit);
             permit.costClass.removeRunning(permit);
         } else {
             permit.costClass.waiting.removeElement(permit.share, permit);

@@ -285,7 +285,7 @@ final class FragmentWorker {
             if (sampledCostNanos > Math.max(reportedCostNanos, MIN_REPORTED_COST_NANOS)) {
                 reportedCostNanos = sampledCostNanos;
                 MessageType.COST_REPORT.sendValues(
-                        node.transport(), key.gatewayNodeId, key.fragmentId, sampledCostNanos);
+                        node.transport(), key.gatewayNodeId, key.fragmentId, sampledCostNanos, task.getHeldBytes());
             }
         }
 

@@ -37,7 +37,7 @@ enum MessageType implements WireConstant {
     START_CACHED(9),
     /** To the gateway: another role waits for the fragment's memory, and 1 if its query may start again. Needs feature level 3. */
     RELEASE_REQUEST(10),
-    /** To the gateway: the CPU time of a running fragment so far, in nanoseconds, at each tick in which it has grown. Needs feature level 4. */
+    /** To the gateway: the CPU time of a running fragment so far, in nanoseconds, and the bytes that it holds, at each tick in which that time has grown. Needs feature level 4. */
     COST_REPORT(11),
     /** Between the nodes of the stage with this id: only the fields of an {@link ExchangeLink}. */
     EXCHANGE_STATUS(20),

@@ -55,6 +55,7 @@ final class QueryAdmission {
                 task.getOwner().share(),
                 Math.max(expectedCostNanos.getAsLong(), reachedCostNanos.get()),
                 () -> reachedCostNanos.accumulateAndGet(task.getCostNanos(), Math::max),
+                task::getHeldBytes,
                 task::isRoleShortOfMemory,
                 this::tryRestart,
                 task::signalWaiters);

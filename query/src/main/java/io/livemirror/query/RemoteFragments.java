@@ -99,7 +99,7 @@ final class RemoteFragments {
             case RESULT -> fragment.onResult(message);
             case CHUNK_REQUEST -> fragment.sendChunk((int) message.getLong());
             case RELEASE_REQUEST -> fragment.getTask().requestRelease(message.getLong() != 0);
-            case COST_REPORT -> fragment.getTask().recordCostReport(message.getLong());
+            case COST_REPORT -> fragment.getTask().recordCostReport(message.getLong(), message.getLong());
             default -> fragment.onFailure(FragmentFailure.readFrom(message));
         }
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,12 +17,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionQueueTest {
     private static final long SCAN_NANOS = TimeUnit.SECONDS.toNanos(100);
+    private static final long LARGE_BYTES = 8 << 20;
 
     private final AdmissionQueue queue = new AdmissionQueue(3, 1, () -> false);
 
     private AdmissionQueue.Permit requestPermit(long expectedNanos, long measuredNanos) {
         return queue.requestPermit(
-                ResourceShare.SYSTEM, expectedNanos, () -> measuredNanos, () -> false, () -> false, () -> {});
+                ResourceShare.SYSTEM,
+                expectedNanos,
+                () -> measuredNanos,
+                () -> LARGE_BYTES,
+                () -> false,
+                () -> false,
+                () -> {});
     }
 
     @Test
@@ -46,7 +54,13 @@ class AdmissionQueueTest {
         for (int roleId = 0; roleId < 10; roleId++) {
             for (long costNanos : List.of(0L, SCAN_NANOS)) {
                 largeQueue.requestPermit(
-                        new ResourceShare(1, 0, 100, roleId), costNanos, () -> 0, () -> false, () -> false, () -> {});
+                        new ResourceShare(1, 0, 100, roleId),
+                        costNanos,
+                        () -> 0,
+                        () -> LARGE_BYTES,
+                        () -> false,
+                        () -> false,
+                        () -> {});
             }
         }
         assertThat(largeQueue.getWaitingCount()).isEqualTo(8);
@@ -60,13 +74,20 @@ class AdmissionQueueTest {
         AdmissionQueue largeQueue = new AdmissionQueue(128, 1, () -> false);
         IntStream.range(0, 40)
                 .forEach(_ -> largeQueue.requestPermit(
-                        ResourceShare.SYSTEM, SCAN_NANOS, () -> 0, () -> false, () -> false, () -> {}));
+                        ResourceShare.SYSTEM,
+                        SCAN_NANOS,
+                        () -> 0,
+                        () -> LARGE_BYTES,
+                        () -> false,
+                        () -> false,
+                        () -> {}));
         IntStream.range(0, 600).forEach(_ -> largeQueue.onTick());
         assertThat(largeQueue
                         .requestPermit(
                                 new ResourceShare(1, 0, 100, 7),
                                 SCAN_NANOS,
                                 () -> 0,
+                                () -> LARGE_BYTES,
                                 () -> false,
                                 () -> false,
                                 () -> {})
@@ -82,6 +103,7 @@ class AdmissionQueueTest {
                         new ResourceShare(1, 0, 100, index % 600),
                         SCAN_NANOS,
                         () -> 0,
+                        () -> LARGE_BYTES,
                         () -> false,
                         () -> false,
                         () -> grantedIndexes.add(index)))
@@ -96,7 +118,13 @@ class AdmissionQueueTest {
     void admitsNoExtraQueryOfARoleThatIsShortOfMemory() {
         IntStream.range(0, 5)
                 .forEach(_ -> queue.requestPermit(
-                        ResourceShare.SYSTEM, SCAN_NANOS, () -> 0, () -> true, () -> false, () -> {}));
+                        ResourceShare.SYSTEM,
+                        SCAN_NANOS,
+                        () -> 0,
+                        () -> LARGE_BYTES,
+                        () -> true,
+                        () -> false,
+                        () -> {}));
         IntStream.range(0, 100).forEach(_ -> queue.onTick());
         assertThat(queue.getWaitingCount()).isEqualTo(3);
     }
@@ -123,6 +151,7 @@ class AdmissionQueueTest {
                         new ResourceShare(1, 0, 100, roleId),
                         0,
                         () -> SCAN_NANOS,
+                        () -> LARGE_BYTES,
                         () -> false,
                         () -> canRestart && restartCount.incrementAndGet() > 0,
                         () -> {}));
@@ -139,6 +168,7 @@ class AdmissionQueueTest {
                         new ResourceShare(1, 0, 100, roleId),
                         TimeUnit.MILLISECONDS.toNanos(costMillis),
                         () -> 0,
+                        () -> LARGE_BYTES,
                         () -> false,
                         () -> false,
                         () -> {}));
@@ -158,6 +188,7 @@ class AdmissionQueueTest {
                         new ResourceShare(1, 0, 100, roleId),
                         SCAN_NANOS,
                         () -> SCAN_NANOS,
+                        () -> LARGE_BYTES,
                         () -> false,
                         () -> false,
                         () -> {}));
@@ -165,6 +196,31 @@ class AdmissionQueueTest {
         int initialCount = largeQueue.getWaitingCount();
         IntStream.range(0, 60 * QueryService.TICKS_PER_SECOND).forEach(_ -> largeQueue.onTick());
         assertThat(initialCount - largeQueue.getWaitingCount()).isEqualTo(expectedCount);
+    }
+
+    /** Of two queries of each of 30 roles, the last class takes 12, or 6 under pressure. */
+    @ParameterizedTest
+    @CsvSource({"false, 200, 30, 48", "false, 2000, 30, 30", "true, 200, 54, 54"})
+    void oneQueryOfEachRoleContinuesWhileItHoldsLittleMemory(
+            boolean isUnderPressure, long costMillis, int expectedCount, int expectedCountAfterGrowth) {
+        AdmissionQueue largeQueue = new AdmissionQueue(128, 1, () -> isUnderPressure);
+        AtomicInteger restartCount = new AtomicInteger();
+        AtomicLong heldBytes = new AtomicLong();
+        IntStream.range(0, 60)
+                .forEach(index -> largeQueue.requestPermit(
+                        new ResourceShare(1, 0, 100, index % 30),
+                        0,
+                        () -> TimeUnit.MILLISECONDS.toNanos(costMillis),
+                        heldBytes::get,
+                        () -> false,
+                        () -> restartCount.incrementAndGet() > 0,
+                        () -> {}));
+        largeQueue.onTick();
+        assertThat(restartCount).hasValue(expectedCount);
+
+        heldBytes.set(LARGE_BYTES);
+        largeQueue.onTick();
+        assertThat(restartCount).hasValue(expectedCountAfterGrowth);
     }
 
     @Test

@@ -75,6 +75,7 @@ public final class QueryTask implements MemoryHolder {
     private final MemoryPool spillPool;
     private final AtomicLong runNanos = new AtomicLong();
     private final AtomicLong remoteCostNanos = new AtomicLong();
+    private final AtomicLong remoteHeldBytes = new AtomicLong();
     private final AtomicLong remoteCpuNanos = new AtomicLong();
     private final AtomicBoolean hasCostReport = new AtomicBoolean();
     private final AtomicLong scannedRowCount = new AtomicLong();
@@ -445,8 +446,14 @@ public final class QueryTask implements MemoryHolder {
         }
     }
 
-    /** Takes the CPU time of a remote fragment that still runs. Thread-safe. */
-    public void recordCostReport(long costNanos) {
+    /** Returns the memory that the task holds, or the most that a remote fragment has reported if that is more. Thread-safe. */
+    public long getHeldBytes() {
+        return Math.max(memory.getReservedBytes() + memory.getNativePool().getReservedBytes(), remoteHeldBytes.get());
+    }
+
+    /** Takes the CPU time and the memory of a remote fragment that still runs. Thread-safe. */
+    public void recordCostReport(long costNanos, long heldBytes) {
+        remoteHeldBytes.accumulateAndGet(heldBytes, Math::max);
         remoteCostNanos.accumulateAndGet(costNanos, Math::max);
         hasCostReport.set(true);
     }
