@@ -24,7 +24,7 @@ The heartbeat counts a table when such DDL is possible, and `CountVerifier` comp
 | A new table, or a new partition or file under a root of at most `max_counted_pages` | The report |
 | Two new files, at any size | The dead entries of its row in `pg_class_oid_index` |
 | A partition that no report had was dropped | The dead entries of its parent in `pg_inherits_parent_index`. Above the limit, the table fails without a count. |
-| An undone rename or move | The `xmin` of the table's row type. The table fails. |
+| An undone rename or move | The `xmin` of the table's row type. [Checksums decide](kafka44-owner-or-rename.md). |
 | Updates of an unlogged table, which keep the count | Its oldest row has the `xmin` of the rewrite, which `VACUUM FULL` and `CLUSTER` never give it |
 
 The slot's `catalog_xmin` keeps those dead entries, and `pg_stat_get_xact_tuples_returned` counts them in the heartbeat's own scan, without a privilege. A running `CREATE` has an invisible entry too, so a lock on the parent postpones that test.

@@ -11,16 +11,3 @@
 **Cost.** After such an error, a valid snapshot is rejected if Debezium restarts again before the source has read the settings, which it does every 3 s.
 
 **Test.** `NotificationLogTest.onlyTheLatestRunsSnapshotFollowsTheEarlierRuns`, `kafka/corrected_setting_hides_unsafe_snapshot.py --case reported`.
-
-## Open: KAFKA34, a setting that the source never reads
-
-The case `unseen` sets and removes the override while the nodes are stopped. A table with one row and no override gives the same records and notifications, and Kafka Connect's REST interface has no history.
-The same rule for every snapshot would close it, but would refuse each snapshot that a restart of Debezium has followed, which includes `CREATE SOURCE` on most existing topics.
-
-No rule that reads only the records and the REST interface can load the valid snapshot and refuse the other, so each fix needs a refusal or another input. These were weighed, and none was built:
-
-| Option | Why not |
-| --- | --- |
-| Refuse a snapshot whose run has ended only if the source existed before it | MySQL's remedy ends that run to remove `snapshot.mode=always`, so the remedy would fail whenever the nodes are stopped or late. `CREATE SOURCE` would keep the bug. |
-| Read Kafka Connect's configuration topic | A standalone worker has none, compaction removes the earlier settings, and it has every connector's passwords. |
-| Count each table in the first heartbeat | It reads the whole database again. It misses a mask or a transform, which keep the count, and MySQL's heartbeat cannot count. |

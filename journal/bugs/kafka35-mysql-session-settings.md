@@ -1,4 +1,4 @@
-# KAFKA35 (open): a MySQL session's settings change values without a record
+# KAFKA35 (open in part): a MySQL session's settings change values without a record
 
 **Found by** the fix of [KAFKA21](kafka21-mysql-table-copy.md). `kafka/mysql_session_settings_change_values.py` shows it.
 
@@ -17,5 +17,14 @@
 
 **Rejected: InnoDB's table id in the heartbeat.** An unchanged id proves the first row harmless. But the next two rows get a new id whether or not a value has moved, so widening a column or adding `NOT NULL` would still fail in UTC. The heartbeat would also need the `PROCESS` privilege and a list of all tables.
 
-**Not tried.** A checksum of the `TIMESTAMP` columns after a new id would decide every case, as PostgreSQL's heartbeat does for integers. MySQL's heartbeat would have to become a stored procedure, and to tie its scan to a GTID set.
-The heartbeat could also report a server-wide `old_alter_table`, which has the same effect today.
+**Fix for each statement that a heartbeat overlaps.** The heartbeat finds the sessions that hold a lock for DDL in the performance schema, and reports their `time_zone` and `old_alter_table`, and the server's `old_alter_table`.
+DDL keeps that lock until its commit, so the heartbeats just before its record describe it. The rules of KAFKA21 then use those settings.
+On three busy cores, a query every 10 ms saw 20 of 20 copies each of 2, 1,000 and 10,000 rows, of which the shortest took about 70 ms, and 5 of 5 of 100,000 rows.
+
+**Cost.** That query took 2.8 ms beside 300 idle connections, and 4.6 ms during DDL. The heartbeat's user needs `SELECT` on the performance schema. Concurrent DDL counts with the settings of all its sessions. The history `mysql-1`, which no release has written, has one more field.
+
+**Open.** A statement that starts and commits between two heartbeats, or on a server without the performance schema, as in the cases `zone` and `algorithm`.
+
+**Not built.** A checksum of the `TIMESTAMP` columns would decide those too. The heartbeat would become a stored procedure that polls all tables' ids, and each rebuilt table would refuse queries until its scan has ended.
+
+**Test.** `StatementEffectTest.oldAlterTableMakesACopy`, and the script's other cases.

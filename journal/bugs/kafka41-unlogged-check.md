@@ -8,8 +8,3 @@ A root also failed after `TRUNCATE` or `VACUUM FULL`, if Debezium's role had no 
 **Fix.** It reads `xmin` through the root. If that suggests `SET LOGGED`, the [checksums of all columns](kafka40-checksum-of-a-key.md) decide.
 
 **Test.** `KafkaSourceTest.ddlWithoutRecordsFailsOnlyItsTables`, `kafka/unlogged_check_fails_valid_tables.py`.
-
-## Open: KAFKA42, a second rewrite hides an unlogged update
-
-`kafka/second_rewrite_hides_unlogged_update.py`. A later `CLUSTER` or type change before the same heartbeat replaces the `xmin` that shows `SET LOGGED`, and an update keeps the row count.
-Checksums of all columns after each counted rewrite would show it. That was not tried, because a plain `VACUUM FULL` is often counted, and would then stop the source for a hash of each value.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """P3: a snapshot of a run with a select override is loaded, if the override is removed before the source reads Debezium's settings again.
 
-The nodes are stopped meanwhile. In the case `reported`, the source has read the override before; in `unseen`, it never does.
-The table must equal PostgreSQL's, or its queries must fail. `--control` takes the snapshot after the correction.
+The nodes are stopped meanwhile. In the case `reported`, the source has read the override before; in the others, it never does.
+The table must equal the database's, or its queries must fail. `--control` takes the snapshot after the correction.
 """
 
 import sys
@@ -15,10 +15,12 @@ from debezium_source import Case, Outcome, run_cases
 OVERRIDE_NAME = "snapshot.select.statement.overrides"
 
 
-def compare_after_correction(case: Case, is_reported: bool) -> Outcome:
-    case.create_postgres(f"CREATE TABLE {case.name} ({case.name}_id int PRIMARY KEY)", f"INSERT INTO {case.name} VALUES (1), (2)")
-    case.start_mirroring()
-    override = {OVERRIDE_NAME: f"public.{case.name}", f"{OVERRIDE_NAME}.public.{case.name}": f"SELECT * FROM {case.name} LIMIT 1"}
+def compare_after_correction(case: Case, is_reported: bool, is_mysql: bool = False, thread_count: int = 1) -> Outcome:
+    create_database = case.create_mysql if is_mysql else case.create_postgres
+    create_database(f"CREATE TABLE {case.name} ({case.name}_id int PRIMARY KEY, label text)", f"INSERT INTO {case.name} VALUES (1, 'one'), (2, 'two')")
+    case.start_mirroring({"snapshot.max.threads": thread_count})
+    table_id = f"{'shop' if is_mysql else 'public'}.{case.name}"
+    override = {OVERRIDE_NAME: table_id, f"{OVERRIDE_NAME}.{table_id}": f"SELECT * FROM {table_id} LIMIT 1"}
     if is_reported:
         case.start_connector(override)
         wait_until(lambda: OVERRIDE_NAME in (case.get_source_status()[3] or ""), "the source reports the override")
@@ -31,7 +33,7 @@ def compare_after_correction(case: Case, is_reported: bool) -> Outcome:
         case.stop_connector()
         case.start_connector(dict.fromkeys(override))
     case.cluster.start("1g")
-    return case.compare_rows(f"SELECT * FROM {case.name}")
+    return case.compare_rows(f"SELECT {case.name}_id, label FROM {case.name}")
 
 
 def check_reported(case: Case) -> Outcome:
@@ -42,4 +44,12 @@ def check_unseen(case: Case) -> Outcome:
     return compare_after_correction(case, False)
 
 
-run_cases("corrected_setting_hides_unsafe_snapshot", [check_reported, check_unseen], job_count=1)
+def check_unseen_parallel(case: Case) -> Outcome:
+    return compare_after_correction(case, False, thread_count=2)
+
+
+def check_unseen_mysql(case: Case) -> Outcome:
+    return compare_after_correction(case, False, is_mysql=True)
+
+
+run_cases("corrected_setting_hides_unsafe_snapshot", [check_reported, check_unseen, check_unseen_parallel, check_unseen_mysql], job_count=1)

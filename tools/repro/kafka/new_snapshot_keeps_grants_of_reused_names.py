@@ -113,6 +113,34 @@ def check_replaced_column(case: Case) -> Outcome:
     return find_leak(case, "SELECT (note_id, body) ON note", "ALTER TABLE note DROP body, ADD body text DEFAULT 'confidential'", "SELECT body FROM note")
 
 
+def find_excluded_column(case: Case) -> Outcome:
+    """A record follows the first of two renames of a column that was dropped on the mirror."""
+    name = case.name
+    create_database = case.create_mysql if name.startswith("mysql") else case.create_postgres
+    create_database(f"CREATE TABLE {name} ({name}_id int PRIMARY KEY, {name}_remark text, {name}_quantity int, {name}_secret text)",
+                    f"INSERT INTO {name} VALUES (1, 'public', 1, 'confidential')")
+    case.start_mirroring()
+    case.cluster.execute(f"CREATE ROLE {name}_reader", f"GRANT SELECT ON {name} TO {name}_reader", f"ALTER TABLE {name} DROP COLUMN {name}_secret")
+    if case.has_trigger:
+        case.execute_sql(f"ALTER TABLE {name} RENAME COLUMN {name}_secret TO draft", f"UPDATE {name} SET {name}_quantity = 2")
+        outcome = case.compare_rows(f"SELECT {name}_remark, {name}_quantity FROM {name}", delay_seconds=1)
+        require(outcome.verdict == EQUAL, f"the first rename must leave the table online: {outcome}")
+        case.execute_sql(f"ALTER TABLE {name} DROP COLUMN {name}_remark", f"ALTER TABLE {name} RENAME COLUMN draft TO {name}_remark")
+        case.wait_for_watermark(get_micros() + 1_000_000)
+    load_new_snapshot(case)
+    rows = case.cluster.execute(f"SET snapshot_sources = '{name}'", f"SET ROLE {name}_reader", f"TABLE {name}").rows
+    return Outcome(WRONG if "confidential" in rows[0] else EQUAL, f"the role reads {rows=}")
+
+
+def check_excluded_column(case: Case) -> Outcome:
+    return find_excluded_column(case)
+
+
+def check_mysql_excluded_column(case: Case) -> Outcome:
+    return find_excluded_column(case)
+
+
 run_cases("new_snapshot_keeps_grants_of_reused_names", [check_column_name, check_table_name, check_swapped_tables, check_mysql_column_name,
-                                                        check_mysql_exchange, check_mysql_unseen_exchange, check_replaced_column],
+                                                        check_mysql_exchange, check_mysql_unseen_exchange, check_replaced_column,
+                                                        check_excluded_column, check_mysql_excluded_column],
           worker_settings={"offset.flush.interval.ms": 1000})

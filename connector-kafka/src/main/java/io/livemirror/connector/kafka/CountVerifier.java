@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the heartbeats' row counts and checksums with the applied records. */
@@ -102,13 +103,22 @@ final class CountVerifier {
             if (count.isDeferred()) {
                 deferredColumnNames.put(table.oid(), columnNames);
             } else {
-                boolean isCopied = columnNames.remove(ReportComparison.EARLIER_ROWS) && count.isCopied();
-                problemsByName.computeIfAbsent(name, _ -> findProblem(name, table, count, columnNames, tables));
-                if (isCopied && !problemsByName.containsKey(name) && !hasEqualRows(name, count, tables)) {
-                    problemsByName.put(name, "can have been unlogged between two heartbeats; " + Remedies.NEW_SNAPSHOT);
+                boolean hasRestoredName = columnNames.remove(ReportComparison.RESTORED_NAME);
+                boolean isCopied =
+                        (columnNames.remove(ReportComparison.EARLIER_ROWS) || hasRestoredName) && count.isCopied();
+                if (hasRestoredName && !isCopied) {
+                    problemsByName.putIfAbsent(name, ReportComparison.REPLACED);
                 }
-                // Later updates can have replaced the values that a rewrite has changed.
-                if (isCopied || !columnNames.isEmpty() || count.snapshot() == null) {
+                problemsByName.computeIfAbsent(name, _ -> findProblem(name, table, count, columnNames, tables));
+                if (isCopied
+                        && count.count() > 0
+                        && !problemsByName.containsKey(name)
+                        && !hasEqualRows(name, count, tables, listDroppedNames(report, name, table))) {
+                    problemsByName.put(
+                            name, "can have been unlogged or renamed between two heartbeats; " + Remedies.NEW_SNAPSHOT);
+                }
+                // Later updates and deletes can have replaced the values that a rewrite has changed.
+                if (count.isCopied() || !columnNames.isEmpty() || count.snapshot() == null) {
                     tables.resolveRefusal(name, false);
                 }
             }
@@ -123,7 +133,8 @@ final class CountVerifier {
         for (String columnName : columnNames) {
             // A permutation of a key column's values shows only in the checksums of the other columns.
             if (!compareChecksums(name, count, tables).contains(columnName)
-                    || (count.checksums().keyNames().contains(columnName) && !hasEqualRows(name, count, tables))) {
+                    || (count.checksums().keyNames().contains(columnName)
+                            && !hasEqualRows(name, count, tables, Set.of()))) {
                 return ReportComparison.describeRewrite(columnName);
             }
         }
@@ -134,17 +145,27 @@ final class CountVerifier {
         long rowCount = rows.countRows(name, count.snapshot());
         return rowCount == count.count()
                 ? null
-                : "has %d rows in the database and %d by its records, as after a TRUNCATE or a drop of a partition; %s"
+                : "has %d rows in the database and %d by its records, as after a snapshot with a select override, or a TRUNCATE or a drop of a partition; %s"
                         .formatted(count.count(), rowCount, Remedies.NEW_SNAPSHOT);
     }
 
-    /** Returns whether each mirrored column has an equal checksum. */
-    private boolean hasEqualRows(String name, RowCount count, TopicTables tables) {
+    /** Returns whether each mirrored column other than {@code ignoredNames} has an equal checksum. */
+    private boolean hasEqualRows(String name, RowCount count, TopicTables tables, Set<String> ignoredNames) {
         PublishedTable definition = tables.getDefinitions().get(name);
         return definition != null
                 && definition.columns().stream()
+                        .filter(column -> !ignoredNames.contains(column.name()))
                         .allMatch(
                                 column -> compareChecksums(name, count, tables).contains(column.name()));
+    }
+
+    /** The mirrored table keeps a dropped column until its next record. A renamed one keeps its number. */
+    private static Set<String> listDroppedNames(CatalogReport report, String name, CatalogReport.Table table) {
+        Set<Integer> numbers = Set.copyOf(report.mapColumnNumbers(name).values());
+        return table.columns().entrySet().stream()
+                .filter(column -> !numbers.contains(column.getValue().number()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     private Set<String> compareChecksums(String name, RowCount count, TopicTables tables) {

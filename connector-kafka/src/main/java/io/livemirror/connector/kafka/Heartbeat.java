@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot the transactions whose DDL the latest report has
  * @param report null if it equals the previous one of the same connection
  * @param filledOids the partitions that were attached since the heartbeat before the previous one, and that have pages
- * @param rowCountsByOid the tables whose rows DDL can have changed without a record, and those that were locked at the previous heartbeat
+ * @param rowCountsByOid the tables of the snapshot that it ends, those whose rows DDL can have changed without a record, and those that were locked at the previous heartbeat
  * @param start null unless it is the first of its connection
  */
 record Heartbeat(
@@ -49,8 +49,9 @@ record Heartbeat(
     /**
      * @param snapshot null without a count
      * @param isDeferred whether the table was locked, so that the next heartbeat tries again
-     * @param isCopied whether a recent rewrite that altered no column has written a file's oldest row. SET LOGGED gives each row its
-     *     transaction's id, whereas VACUUM FULL and CLUSTER keep the old one.
+     * @param isCopied whether the table can have been renamed and back, or unlogged: it has had two new files and has no older row,
+     *     or a recent rewrite that altered no column has written a file's oldest row. SET LOGGED gives each row its transaction's id, whereas
+     *     VACUUM FULL and CLUSTER keep the old one.
      */
     record RowCount(
             long count,

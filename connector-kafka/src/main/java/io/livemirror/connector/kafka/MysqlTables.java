@@ -187,9 +187,13 @@ final class MysqlTables {
 
     /**
      * {@code payload} is that of a schema change record. {@code mirroredTables} has the tables that have had a record, by name.
-     * {@code hasFixedTimeZone} tells whether the server's time zone is known to have no repeated hours.
+     * {@link StatementEffect#compute} describes the other parameters.
      */
-    Renames applyStatement(JsonNode payload, boolean hasFixedTimeZone, Map<String, PublishedTable> mirroredTables) {
+    Renames applyStatement(
+            JsonNode payload,
+            boolean hasFixedTimeZone,
+            boolean hasOldAlterTable,
+            Map<String, PublishedTable> mirroredTables) {
         String sql = payload.path("ddl").asText();
         String recordDatabaseName = payload.path("databaseName").asText();
         List<Table> reportedTables = listReportedTables(payload);
@@ -217,6 +221,7 @@ final class MysqlTables {
                     definitions,
                     nameFolding,
                     hasFixedTimeZone,
+                    hasOldAlterTable,
                     hasUnknownDefault ? databaseName : recordDatabaseName,
                     sql);
             Function<String, Table> resolver = name -> Stream.concat(

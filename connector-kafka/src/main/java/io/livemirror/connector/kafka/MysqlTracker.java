@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ final class MysqlTracker implements StreamTracker {
     /** The column of the manual's heartbeat that has the server's time zone. */
     private static final String TIME_ZONE_COLUMN_NAME = "livemirror_time_zone";
 
+    /** The column of the manual's heartbeat that has time_zone and old_alter_table of the sessions that run DDL, joined by commas. */
+    private static final String DDL_SETTINGS_COLUMN_NAME = "livemirror_ddl_settings";
+
     /**
      * @param snapshotPosition see {@link #formatLogPosition}
      * @param firstMillis the time of the first commit after the snapshot, or {@link Long#MAX_VALUE}
@@ -33,6 +37,7 @@ final class MysqlTracker implements StreamTracker {
      * @param statements the GTIDs of the applied DDL and truncations
      * @param lastStatements the GTID and the text of each applied record of the last statement, which can have several
      * @param timeZoneNames the server's zones since the snapshot, in any of which a session can still be
+     * @param ddlSettings the values that the heartbeats have shown since the last one without running DDL
      * @param acknowledgments null unless commits are semi-synchronous
      */
     record Position(
@@ -43,6 +48,7 @@ final class MysqlTracker implements StreamTracker {
             Map<String, Map<Long, Long>> statements,
             Set<String> lastStatements,
             Set<String> timeZoneNames,
+            Set<String> ddlSettings,
             AcknowledgmentReader.@Nullable Start acknowledgments,
             Map<String, RowLinks.Link> links,
             List<MysqlTables.Table> tables)
@@ -63,6 +69,7 @@ final class MysqlTracker implements StreamTracker {
     private final GtidRanges statements;
     private final Set<String> lastStatements;
     private final Set<String> timeZoneNames;
+    private final Set<String> ddlSettings;
     private final AcknowledgmentReader acknowledgments;
     private final RowLinks links;
     private final MysqlTables tables;
@@ -85,6 +92,7 @@ final class MysqlTracker implements StreamTracker {
         statements = new GtidRanges(position.statements);
         lastStatements = new HashSet<>(position.lastStatements);
         timeZoneNames = new HashSet<>(position.timeZoneNames);
+        ddlSettings = new HashSet<>(position.ddlSettings);
         acknowledgments = new AcknowledgmentReader(cluster, position.acknowledgments);
         links = new RowLinks(position.links);
         tables = new MysqlTables(position.tables, settings);
@@ -104,6 +112,7 @@ final class MysqlTracker implements StreamTracker {
                         Map.of(),
                         Set.of(),
                         Set.of(),
+                        Set.of(),
                         null,
                         Map.of(),
                         tables);
@@ -119,6 +128,7 @@ final class MysqlTracker implements StreamTracker {
                 statements.copyRanges(),
                 Set.copyOf(lastStatements),
                 Set.copyOf(timeZoneNames),
+                Set.copyOf(ddlSettings),
                 acknowledgments.findStart(),
                 links.captureLinks(),
                 tables.listTables());
@@ -185,6 +195,7 @@ final class MysqlTracker implements StreamTracker {
                 && timeZoneNames.add(row.path(TIME_ZONE_COLUMN_NAME).asText())) {
             revision++;
         }
+        followDdlSettings(row);
         if (acknowledgments.addRow(change)) {
             revision++;
         }
@@ -199,6 +210,7 @@ final class MysqlTracker implements StreamTracker {
     @Override
     public void addSnapshotRow(TopicRecord row) {
         acknowledgments.addRow(row);
+        followDdlSettings(row.payload().path("after"));
     }
 
     @Override
@@ -227,9 +239,7 @@ final class MysqlTracker implements StreamTracker {
         }
         if (statement.isSchemaChange()) {
             MysqlTables.Renames renames = tables.applyStatement(
-                    statement.payload(),
-                    !timeZoneNames.isEmpty() && timeZoneNames.stream().allMatch(SessionSettings::isFixedTimeZone),
-                    mirror.getDefinitions());
+                    statement.payload(), hasFixedTimeZone(), ddlSettings.contains("ON"), mirror.getDefinitions());
             problemsByName = tables.listProblemsByName();
             mirror.followProblems();
             mirror.followRenames(renames);
@@ -294,6 +304,27 @@ final class MysqlTracker implements StreamTracker {
     @Override
     public void close() {
         acknowledgments.close();
+    }
+
+    /** DDL keeps its lock until its commit, so the first heartbeat without it follows its statement. */
+    private void followDdlSettings(JsonNode row) {
+        if (!row.hasNonNull(DDL_SETTINGS_COLUMN_NAME)) {
+            return;
+        }
+        Set<String> previous = Set.copyOf(ddlSettings);
+        String text = row.path(DDL_SETTINGS_COLUMN_NAME).asText();
+        // Alone, ON is the server's old_alter_table.
+        if (text.isEmpty() || text.equals("ON")) {
+            ddlSettings.clear();
+        }
+        Stream.of(text.split(",", -1)).filter(value -> !value.isEmpty()).forEach(ddlSettings::add);
+        revision += ddlSettings.equals(previous) ? 0 : 1;
+    }
+
+    private boolean hasFixedTimeZone() {
+        return !timeZoneNames.isEmpty()
+                && Stream.concat(timeZoneNames.stream(), ddlSettings.stream().filter(value -> !value.matches("ON|OFF")))
+                        .allMatch(SessionSettings::isFixedTimeZone);
     }
 
     /** CREATE TABLE ... SELECT shares its GTID with its rows. */

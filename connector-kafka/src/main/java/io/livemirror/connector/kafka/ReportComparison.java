@@ -23,8 +23,11 @@ final class ReportComparison {
             "is or was outside the publication that heartbeat.action.query names; let that publish all its rows and operations, and "
                     + Remedies.NEW_SNAPSHOT;
 
-    /** Among the rewritten columns, it stands for a rewrite of rows that records had put there before. */
+    /** Among the rewritten columns, it stands for a rewrite of rows that records can have put there before. */
     static final String EARLIER_ROWS = "";
+
+    /** Among the rewritten columns, it stands for a possible rename that was undone. */
+    static final String RESTORED_NAME = "\0";
 
     private static final String REPARTITIONED =
             "had a partition attached, detached or dropped; " + Remedies.NEW_SNAPSHOT;
@@ -134,9 +137,16 @@ final class ReportComparison {
                 && table != null
                 && table.publication() != null
                 && !table.isSilent()
-                && table.nameVersion().ownerOid() == old.nameVersion().ownerOid()
                 && table.nameVersion().typeXmin() != old.nameVersion().typeXmin()) {
-            problemsByName.putIfAbsent(name, REPLACED);
+            boolean hasSameOwner =
+                    table.nameVersion().ownerOid() == old.nameVersion().ownerOid();
+            if (countedNames.contains(name)) {
+                rewrittenColumnNames
+                        .computeIfAbsent(name, _ -> new TreeSet<>())
+                        .add(hasSameOwner ? RESTORED_NAME : EARLIER_ROWS);
+            } else if (hasSameOwner) {
+                problemsByName.putIfAbsent(name, REPLACED);
+            }
         }
         if (old.rootOid() != old.oid() && old.isSilent() && (table == null || table.rootOid() != old.rootOid())) {
             failTablesWithRows(listReceiverNames(previous, name, old), REPARTITIONED);
@@ -159,7 +169,7 @@ final class ReportComparison {
                 getRoot(previous, previousNamesByOid, old).columns();
         Map<String, Column> columns = getRoot(next, nextNamesByOid, table).columns();
         for (String receiverName : receiverNames) {
-            if (countedNames.contains(receiverName) && rows != null && !rows.wasEmpty(receiverName)) {
+            if (countedNames.contains(receiverName)) {
                 rewrittenColumnNames
                         .computeIfAbsent(receiverName, _ -> new TreeSet<>())
                         .add(EARLIER_ROWS);

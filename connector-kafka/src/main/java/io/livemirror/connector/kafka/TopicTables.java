@@ -156,10 +156,22 @@ final class TopicTables {
         findTables(name).forEach(wereRight ? refusals::undoRefusal : refusals::keepRefusal);
     }
 
-    /** Returns the columns of the table {@code name} that have {@code checksums} after the applied transactions. */
+    /** Returns the columns of the table {@code name} that have {@code checksums} after the applied transactions, or are excluded. */
     Set<String> listEqualColumnNames(String name, ColumnChecksums checksums) {
         List<FollowedTable> found = findTables(name);
-        return found.isEmpty() ? Set.of() : checksums.listEqualNames(context, tables, found.getFirst());
+        Set<String> names = new HashSet<>(listExcludedColumnNames(name));
+        found.stream().limit(1).forEach(table -> names.addAll(checksums.listEqualNames(context, tables, table)));
+        return names;
+    }
+
+    /** Returns the columns of the table {@code name} that fill no mirrored column. */
+    private Set<String> listExcludedColumnNames(String name) {
+        Set<String> names = new HashSet<>();
+        for (FollowedTable table : findTables(name)) {
+            table.getMapping().source().columns().forEach(column -> names.add(column.name()));
+            table.getMapping().listFilledColumns(table.getSchema()).forEach(column -> names.remove(column.name()));
+        }
+        return names;
     }
 
     private List<FollowedTable> findTables(String name) {
@@ -490,6 +502,16 @@ final class TopicTables {
         if (problem != null && !isFirst && old.hasPublishedKey()) {
             // The next snapshot needs the former columns to follow their renames.
             return createTable(old, old.columns(), old.keyNames(), problem, old.unpublishedNames(), old.versions());
+        }
+        if (!isFirst && !omittedNames.isEmpty()) {
+            // An omitted column can be an excluded one under a new name. The next snapshot must follow that rename too.
+            Set<String> excludedNames = listExcludedColumnNames(old.formatName());
+            for (int index = 0; index < old.columns().size(); index++) {
+                PublishedColumn column = old.columns().get(index);
+                if (excludedNames.contains(column.name()) && !shape.columns().containsKey(column.name())) {
+                    columns.add(Math.min(index, columns.size()), column);
+                }
+            }
         }
         PublishedTable table = createTable(old, columns, shape.keyNames(), problem, omittedNames, shape.listVersions());
         TableLineage lineage = TableLineage.findLineage(old);

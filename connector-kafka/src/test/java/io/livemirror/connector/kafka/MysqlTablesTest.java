@@ -103,7 +103,7 @@ class MysqlTablesTest {
                 .map(name -> Map.of("id", "\"shop\".\"%s\"".formatted(name), "table", definition))
                 .toList();
         tables.applyStatement(
-                toJson(Map.of("databaseName", "shop", "ddl", sql, "tableChanges", changes)), true, Map.of());
+                toJson(Map.of("databaseName", "shop", "ddl", sql, "tableChanges", changes)), true, false, Map.of());
         tables = new MysqlTables(
                 List.of(RecordParser.MAPPER.convertValue(toJson(tables.listTables()), MysqlTables.Table[].class)),
                 DebeziumSettings.UNVERIFIED);

@@ -103,7 +103,10 @@ class TableSuccessionTest {
                         List.of(declareTable("t", columnNames), declareTable("u", columnNames)),
                         DebeziumSettings.UNVERIFIED)
                 .applyStatement(
-                        RecordParser.MAPPER.valueToTree(Map.of("databaseName", "shop", "ddl", sql)), true, tables);
+                        RecordParser.MAPPER.valueToTree(Map.of("databaseName", "shop", "ddl", sql)),
+                        true,
+                        false,
+                        tables);
         tables.replaceAll((_, table) -> TableSuccession.recordRenames(table, renames, FIRST_MILLIS));
     }
 
@@ -115,6 +118,7 @@ class TableSuccessionTest {
                 0,
                 Map.of(),
                 Map.of(),
+                Set.of(),
                 Set.of(),
                 Set.of(),
                 null,

@@ -69,6 +69,8 @@ class KafkaSourceTest extends KafkaTestBase {
                             POSTGRES_ROWS.formatted(2),
                             "UPDATE typed SET i = 5 WHERE id = 22",
                             "UPDATE typed SET id = 32 WHERE id = 22",
+                            // This can be an undone rename, so the heartbeat hashes each value.
+                            "ALTER TABLE typed OWNER TO pg_monitor; ALTER TABLE typed OWNER TO current_user",
                             "TRUNCATE item");
             shards.get(1).execute(MYSQL_ROWS.formatted(2), "TRUNCATE item");
             waitUntil(() -> assertThat(queryMirror("SELECT count(*) FROM item")).containsExactly("2"));
@@ -222,6 +224,8 @@ class KafkaSourceTest extends KafkaTestBase {
                 CREATE TABLE @_new PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (6, 6); DROP TABLE @_new | @
                 ALTER TABLE @_low SET UNLOGGED; DELETE FROM @; ALTER TABLE @_low SET LOGGED | @
                 ALTER TABLE @_low SET UNLOGGED; UPDATE @ SET a = 2; ALTER TABLE @_low SET LOGGED | @
+                ALTER TABLE @_low SET UNLOGGED; UPDATE @ SET a = 2; ALTER TABLE @_low SET LOGGED; ALTER TABLE @ ADD b float8 DEFAULT random() | @
+                DELETE FROM @_other; INSERT INTO @_other VALUES (5, 5); ALTER TABLE @_other SET UNLOGGED; UPDATE @_other SET a = 2; ALTER TABLE @_other SET LOGGED | @_other
                 ALTER TABLE @_other RENAME TO @_x; UPDATE @_x SET a = 2; ALTER TABLE @_x RENAME TO @_other | @_other
                 TRUNCATE @_other; INSERT INTO @_other VALUES (1, 1); ALTER TABLE @_other SET (autovacuum_enabled = off), ALTER a TYPE int USING 2 | @_other
                 INSERT INTO @_other VALUES (6, 6); ALTER TABLE @_other ALTER id TYPE bigint USING 11 - id | @_other

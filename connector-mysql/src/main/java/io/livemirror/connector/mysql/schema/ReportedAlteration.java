@@ -50,6 +50,9 @@ final class ReportedAlteration {
 
     private boolean convertsTexts;
 
+    /** Whether {@code old_alter_table} makes the statement a copy. It spares one that only renames the table or switches its keys. */
+    private boolean altersDefinition;
+
     ReportedAlteration(DeclaredTable table, String sql) {
         this.table = table;
         traits = table.traits();
@@ -63,11 +66,13 @@ final class ReportedAlteration {
                 } while (tokens.acceptKeywords("."));
                 tokens.splitAtCommas().forEach(this::parseClause);
             } else if (tokens.containsKeyword("INDEX") && !tokens.containsKeyword("TABLE")) {
+                altersDefinition = true;
                 addIndex(tokens);
                 while (!tokens.isAtEnd()) {
                     if (tokens.readKeyword().equals("ALGORITHM")) {
                         tokens.acceptKeywords("=");
                         needsCopy |= tokens.peekKeyword().equals("COPY");
+                        altersDefinition = !tokens.peekKeyword().equals("INPLACE");
                     }
                 }
             } else {
@@ -114,18 +119,18 @@ final class ReportedAlteration {
     }
 
     /** Returns whether a generated column or a TIMESTAMP can have another value afterwards. */
-    boolean mayRecomputeValues(boolean hasFixedTimeZone) {
+    boolean mayRecomputeValues(boolean hasFixedTimeZone, boolean hasOldAlterTable) {
         if (columns.stream().anyMatch(column -> isExpressionInput(column) && !keepsOperand(column))) {
             return true;
         }
-        return mayCopyTable()
+        return mayCopyTable(hasOldAlterTable)
                 && (!traits.isKnown()
                         || columns.stream()
                                 .anyMatch(column -> dependsOnSession(column)
                                         || (!hasFixedTimeZone && column.type().kind() == MysqlType.Kind.TIMESTAMP)));
     }
 
-    private boolean mayCopyTable() {
+    private boolean mayCopyTable(boolean hasOldAlterTable) {
         if (algorithm.equals("INSTANT") || algorithm.equals("INPLACE")) {
             return false;
         }
@@ -134,6 +139,7 @@ final class ReportedAlteration {
         boolean changesColumns = !additions.isEmpty() || !newNames.isEmpty();
         return !isKnown
                 || needsCopy
+                || (hasOldAlterTable && (altersDefinition || needsRebuild))
                 || convertsTexts
                 || algorithm.equals("COPY")
                 || (clauseCount > 1
@@ -154,6 +160,8 @@ final class ReportedAlteration {
             return;
         }
         clauseCount += tokens.peekKeyword().equals("LOCK") ? 0 : 1;
+        altersDefinition |= !Set.of("LOCK", "RENAME", "ENABLE", "DISABLE").contains(tokens.peekKeyword())
+                || tokens.containsKeyword("COLUMN", "INDEX", "KEY");
         if (tokens.containsKeyword("PARTITION", "PARTITIONING")) {
             // The storage engine moves rows between existing partitions without converting them.
             needsCopy |= tokens.containsKeyword("BY", "PARTITIONING");

@@ -40,13 +40,15 @@ public record StatementEffect(
 
     /**
      * {@code tablesByName} are those of {@code databaseName}. Unqualified names in {@code sql} belong to {@code defaultDatabaseName}.
-     * {@code hasFixedTimeZone} tells whether the statement's session is in a zone without repeated hours.
+     * {@code hasFixedTimeZone} tells whether the statement's session is in a zone without repeated hours, and
+     * {@code hasOldAlterTable} whether it has {@code old_alter_table}.
      */
     public static StatementEffect compute(
             String databaseName,
             Map<String, DeclaredTable> tablesByName,
             UnaryOperator<String> nameFolding,
             boolean hasFixedTimeZone,
+            boolean hasOldAlterTable,
             String defaultDatabaseName,
             String sql) {
         Map<String, MysqlTable> before = new TreeMap<>();
@@ -93,7 +95,7 @@ public record StatementEffect(
                 ReportedAlteration alteration =
                         new ReportedAlteration(Objects.requireNonNull(tablesByName.get(old.name())), sql);
                 traitsByName.put(name, alteration.buildTraits());
-                if (alteration.mayRecomputeValues(hasFixedTimeZone)) {
+                if (alteration.mayRecomputeValues(hasFixedTimeZone, hasOldAlterTable)) {
                     changedNames.add(name);
                 } else if (isReloaded && (onlyAddsColumns(sql) || alteration.onlyConvertsToSameSet())) {
                     changedNames.remove(name);

@@ -87,6 +87,23 @@ class StatementEffectTest {
                 .isEqualTo(changesInBerlin);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ALTER TABLE a COMMENT 'payments' | true
+            ALTER TABLE a RENAME COLUMN extra TO other | true
+            CREATE INDEX i ON a (amount) | true
+            DROP INDEX i ON a | true
+            CREATE INDEX i ON a (amount) ALGORITHM = INPLACE | false
+            ALTER TABLE a ADD INDEX (amount), ALGORITHM = INPLACE | false
+            ALTER TABLE a DISABLE KEYS | false
+            """)
+    void oldAlterTableMakesACopy(String sql, boolean changesInBerlin) {
+        DeclaredTable table = createPaymentTable("extra int");
+        assertThat(computeEffect(table, true, true, sql).changedNames()).isEmpty();
+        assertThat(computeEffect(table, false, true, sql).changedNames().contains("a"))
+                .isEqualTo(changesInBerlin);
+    }
+
     @Test
     void expressionsFollowRenamesOfColumnsAndTables() {
         DeclaredTable table = createPaymentTable("extra int AS (amount / 3) STORED");
@@ -131,11 +148,17 @@ class StatementEffectTest {
     }
 
     private static StatementEffect computeEffect(DeclaredTable table, boolean hasFixedTimeZone, String sql) {
+        return computeEffect(table, hasFixedTimeZone, false, sql);
+    }
+
+    private static StatementEffect computeEffect(
+            DeclaredTable table, boolean hasFixedTimeZone, boolean hasOldAlterTable, String sql) {
         return StatementEffect.compute(
                 "shop",
                 Map.of("a", table, "b", table),
                 name -> name.toLowerCase(Locale.ROOT),
                 hasFixedTimeZone,
+                hasOldAlterTable,
                 "shop",
                 sql);
     }
