@@ -297,6 +297,17 @@ final class MysqlTracker implements StreamTracker {
     }
 
     @Override
+    public Map<String, Set<String>> mapUntracedColumnNames() {
+        return tables.listTables().stream()
+                .filter(table -> table.definition() != null)
+                .collect(Collectors.toMap(
+                        MysqlTables.Table::formatId,
+                        table -> Objects.requireNonNull(table.definition()).columns().stream()
+                                .map(column -> MysqlTable.truncateName(column.name()))
+                                .collect(Collectors.toSet())));
+    }
+
+    @Override
     public String findIdentity(RecordShape shape) {
         return tables.containsTable(shape.formatId()) ? shape.formatId() : "";
     }

@@ -1,9 +1,11 @@
 package io.livemirror.connector.kafka;
 
 import io.livemirror.catalog.BindingRegistry;
+import io.livemirror.connector.mysql.schema.MysqlTable;
 import io.livemirror.connector.runtime.schema.LostRenames;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,9 @@ final class TableSuccession {
     /** With the time of a snapshot, the identity of a table that this snapshot can have under another name. */
     private static final String AMBIGUOUS_PREFIX = "ambiguous ";
 
+    /** A key of {@link PublishedTable#versions} for a table that has had no row in or since the last snapshot. */
+    private static final String EMPTY_MARKER = "empty";
+
     record TableName(String schemaName, String name) {
         String formatName() {
             return BindingRegistry.formatName(schemaName, name);
@@ -40,40 +46,122 @@ final class TableSuccession {
 
     /**
      * Returns the tables of {@code saved} by their present names, without their problems. {@code tracker} learns the ambiguous ones.
-     * {@code dependsOnColumnNames} tests whether a saved table has a view, a column grant or an excluded column.
+     * {@code dependsOnColumnNames} tests whether a saved table has a view, a column grant or an excluded column, and {@code exposesRows}
+     * whether the readers of its second table would gain data of the first.
      */
     static Map<String, PublishedTable> matchTables(
             Map<String, PublishedTable> saved,
             Snapshot snapshot,
             StreamTracker tracker,
-            Predicate<PublishedTable> dependsOnColumnNames) {
+            Predicate<PublishedTable> dependsOnColumnNames,
+            BiPredicate<PublishedTable, PublishedTable> exposesRows) {
         long snapshotMillis = snapshot.scan().startMillis();
         Map<String, PublishedTable> previous = new TreeMap<>(saved);
         previous.replaceAll((_, table) -> rewindTable(table, snapshot));
+        for (PublishedTable table : List.copyOf(previous.values())) {
+            PublishedTable truncated = truncateNames(table);
+            if (previous.getOrDefault(truncated.formatName(), table).oid() == table.oid()) {
+                previous.remove(table.formatName());
+                previous.put(truncated.formatName(), truncated);
+            }
+        }
         Map<String, PublishedTable> tables = followNames(previous, snapshot, tracker);
         Map<Integer, PublishedTable> savedByOid =
                 saved.values().stream().collect(Collectors.toMap(PublishedTable::oid, table -> table));
-        for (RecordShape shape : snapshot.shapes()) {
-            PublishedTable table = tables.get(shape.formatName());
-            if (table == null || !shape.isMysql()) {
-                continue;
+        Set<String> droppedNames = tables.values().stream()
+                .filter(table -> isKnownDropped(Objects.requireNonNull(savedByOid.get(table.oid())), table))
+                .map(PublishedTable::formatName)
+                .collect(Collectors.toSet());
+        TableSubstitution substitution =
+                new TableSubstitution(tables, droppedNames, snapshot.shapes(), tracker, exposesRows);
+        Map<String, RecordShape> shapesByName = new HashMap<>();
+        snapshot.shapes().forEach(shape -> shapesByName.put(shape.formatName(), shape));
+        Set<String> untracedIdentities = tracker.mapUntracedColumnNames().keySet();
+        tables.replaceAll((name, matched) -> {
+            RecordShape shape = shapesByName.get(name);
+            PublishedTable table = replaceEmptyMarker(matched, shape == null);
+            if (!untracedIdentities.contains(getIdentity(table))) {
+                return table;
             }
             PublishedTable old = Objects.requireNonNull(savedByOid.get(table.oid()));
             TableLineage lineage = TableLineage.findLineage(old);
-            // An interrupted load has already matched the columns by name.
-            String problem = lineage != null && lineage.snapshotMillis() == snapshotMillis
-                    ? lineage.problem()
-                    : dependsOnColumnNames.test(old) ? describeLostRename(old, table, shape) : "";
-            if (!problem.isEmpty()) {
-                tracker.addProblem(shape.formatId(), problem);
-                tables.put(
-                        shape.formatName(),
-                        TableLineage.replaceLineage(
-                                table,
-                                TableLineage.getLineage(table, snapshotMillis).withProblem(problem)));
+            String problem;
+            if (lineage != null && lineage.snapshotMillis() == snapshotMillis) {
+                // An interrupted load has already matched the columns by name.
+                problem = lineage.problem();
+            } else {
+                // A table without rows keeps its saved columns, so only this lets the second snapshot confirm the
+                // match.
+                problem = lineage != null && !lineage.problem().isEmpty() && shape == null
+                        ? ""
+                        : substitution.describeSubstitution(name);
+                if (problem.isEmpty() && shape != null && dependsOnColumnNames.test(old)) {
+                    problem = describeLostRename(old, table, shape);
+                }
             }
-        }
+            if (problem.isEmpty()) {
+                return table;
+            }
+            tracker.addProblem(shape == null ? getIdentity(table) : shape.formatId(), problem);
+            return TableLineage.replaceLineage(
+                    table, TableLineage.getLineage(table, snapshotMillis).withProblem(problem));
+        });
         return tables;
+    }
+
+    /**
+     * Returns whether {@code old} has had no row since its snapshot, so that the record {@code shape} can define it anew. That matches
+     * by name, so no name may have passed to another table or column. {@code tables} has all saved tables.
+     */
+    static boolean canRedefine(
+            PublishedTable old,
+            RecordShape shape,
+            Collection<PublishedTable> tables,
+            StreamTracker tracker,
+            Predicate<PublishedTable> dependsOnColumnNames) {
+        if (!old.versions().containsKey(EMPTY_MARKER) || old.keyProblem() != null || tracker.addShape(shape) != null) {
+            return false;
+        }
+        String identity = tracker.findIdentity(shape);
+        if (getIdentity(old).equals(DROPPED)) {
+            return tables.stream().noneMatch(other -> getIdentity(other).equals(identity));
+        }
+        TableLineage lineage = TableLineage.findLineage(old);
+        Map<String, String> names = lineage == null ? mapPostgresNames(old, tracker) : lineage.columnNames();
+        return getIdentity(old).equals(identity)
+                && old.columns().stream().allMatch(column -> column.name().equals(names.get(column.name())))
+                && !(shape.isMysql()
+                        && dependsOnColumnNames.test(old)
+                        && !describeLostRename(old, old, shape).isEmpty());
+    }
+
+    private static PublishedTable replaceEmptyMarker(PublishedTable table, boolean isEmpty) {
+        Map<String, String> versions = new HashMap<>(table.versions());
+        versions.compute(EMPTY_MARKER, (_, _) -> isEmpty ? "" : null);
+        return TopicTables.createTable(
+                table, table.columns(), table.keyNames(), table.keyProblem(), table.unpublishedNames(), versions);
+    }
+
+    /** {@code table} is {@code old} after the known renames. */
+    private static boolean isKnownDropped(PublishedTable old, PublishedTable table) {
+        return old.membership().equals(DROPPED)
+                || old.membership().startsWith(AMBIGUOUS_PREFIX)
+                || (ReportComparison.REPLACED.equals(old.keyProblem())
+                        && !getIdentity(old).equals(getIdentity(table)));
+    }
+
+    /** Release 0.5.0 saved MySQL's long names in full. */
+    private static PublishedTable truncateNames(PublishedTable table) {
+        if (!table.membership().isEmpty()) {
+            return table;
+        }
+        SequencedMap<String, String> names = new LinkedHashMap<>();
+        table.columns().forEach(column -> names.put(column.name(), MysqlTable.truncateName(column.name())));
+        return copyTable(
+                renameColumns(table, names),
+                new TableName(table.schemaName(), MysqlTable.truncateName(table.name())),
+                "",
+                table.keyProblem());
     }
 
     private static Map<String, PublishedTable> followNames(

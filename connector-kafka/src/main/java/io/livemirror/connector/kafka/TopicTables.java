@@ -1,9 +1,9 @@
 package io.livemirror.connector.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.TableBinding;
 import io.livemirror.connector.runtime.schema.LostRenames;
+import io.livemirror.connector.runtime.schema.TableExposure;
 import io.livemirror.connector.runtime.session.ConnectorContext;
 import io.livemirror.connector.runtime.session.FollowedTable;
 import io.livemirror.connector.runtime.session.FollowedTables;
@@ -93,8 +93,8 @@ final class TopicTables {
             return;
         }
         // A table without rows has no record in the snapshot that would end its failure.
-        Map<String, PublishedTable> matched =
-                TableSuccession.matchTables(definitions, snapshot, tracker, this::dependsOnColumnNames);
+        Map<String, PublishedTable> matched = TableSuccession.matchTables(
+                definitions, snapshot, tracker, this::dependsOnColumnNames, this::exposesRows);
         definitions.clear();
         definitions.putAll(matched);
         for (RecordShape shape : snapshot.shapes()) {
@@ -189,13 +189,33 @@ final class TopicTables {
     }
 
     private boolean dependsOnColumnNames(PublishedTable table) {
-        Catalog catalog = context.catalogs().getCatalog();
-        return catalog.bindings().origins().entrySet().stream().anyMatch(entry -> {
-            TableBinding binding = entry.getValue().findBinding(context.sourceId());
-            return binding != null
-                    && binding.name().equals(table.formatName())
-                    && LostRenames.dependsOnColumnNames(catalog, entry.getKey());
-        });
+        int tableId = findMirroredId(table);
+        return tableId != 0
+                && LostRenames.dependsOnColumnNames(context.catalogs().getCatalog(), tableId);
+    }
+
+    private boolean exposesRows(PublishedTable hidden, PublishedTable table) {
+        int tableId = findMirroredId(table);
+        return tableId != 0
+                && TableExposure.createExposureTest(context.catalogs().getCatalog(), tableId)
+                        .test(findMirroredId(hidden));
+    }
+
+    /** Returns the mirrored table that the saved table with the OID of {@code table} fills, or 0. */
+    private int findMirroredId(PublishedTable table) {
+        String savedName = definitions.values().stream()
+                .filter(saved -> saved.oid() == table.oid())
+                .map(PublishedTable::formatName)
+                .findFirst()
+                .orElse("");
+        return context.catalogs().getCatalog().bindings().origins().entrySet().stream()
+                .filter(entry -> {
+                    TableBinding binding = entry.getValue().findBinding(context.sourceId());
+                    return binding != null && binding.name().equals(savedName);
+                })
+                .mapToInt(Map.Entry::getKey)
+                .findFirst()
+                .orElse(0);
     }
 
     /** Applies MySQL's TRUNCATE of the table {@code name}, which has committed before {@code micros}. */
@@ -423,7 +443,12 @@ final class TopicTables {
     private void followShape(RecordShape shape, boolean isInsert) {
         String name = shape.formatName();
         PublishedTable old = definitions.get(name);
-        boolean isFirst = isLoading ? snapshotNames.add(name) : old == null;
+        boolean isFirst = isLoading
+                ? snapshotNames.add(name)
+                : old == null
+                        || (isInsert
+                                && TableSuccession.canRedefine(
+                                        old, shape, definitions.values(), tracker, this::dependsOnColumnNames));
         PublishedTable definition = deriveDefinition(old, shape, isFirst);
         if (!definition.equals(old)) {
             definitions.put(name, definition);

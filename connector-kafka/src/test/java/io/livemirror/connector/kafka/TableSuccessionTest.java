@@ -28,6 +28,7 @@ class TableSuccessionTest {
             .collect(Collectors.toMap(PublishedTable::formatName, table -> table, (first, _) -> first, TreeMap::new));
     private Map<String, String> problemsByName = Map.of();
     private boolean hasColumnGrants = true;
+    private boolean hasTableGrants;
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -97,6 +98,21 @@ class TableSuccessionTest {
                 .containsOnlyKeys(MysqlTablesTest.createShape("v", "id").formatName());
     }
 
+    /** The snapshot lacks u, or has a new table with the columns of t, or differs only by a new column of t. */
+    @ParameterizedTest
+    @CsvSource({
+        "t, id a b, true",
+        "t, id a b c, true",
+        "t v u, id a b, true",
+        "t u, id a b, false",
+        "t u, id a b c, false"
+    })
+    void unseenRenameToAGrantedNameFailsThatTable(String names, String columnNames, boolean fails) {
+        hasTableGrants = true;
+        matchSnapshot(SECOND_MILLIS, List.of(names.split(" ", -1)), columnNames.split(" ", -1));
+        assertThat(problemsByName.containsKey(getTable(1).formatName())).isEqualTo(fails);
+    }
+
     /** Both tables have {@code columnNames} before the statement. */
     private void applyStatement(String sql, String... columnNames) {
         MysqlTables.Renames renames = new MysqlTables(
@@ -110,7 +126,7 @@ class TableSuccessionTest {
         tables.replaceAll((_, table) -> TableSuccession.recordRenames(table, renames, FIRST_MILLIS));
     }
 
-    /** The first of the two {@code names} has {@code columnNames}. */
+    /** The first of {@code names} has {@code columnNames}. */
     private void matchSnapshot(long millis, List<String> names, String... columnNames) {
         MysqlTracker.Position position = new MysqlTracker.Position(
                 "",
@@ -123,17 +139,21 @@ class TableSuccessionTest {
                 Set.of(),
                 null,
                 Map.of(),
-                List.of(declareTable(names.getFirst(), columnNames), declareTable(names.getLast(), COLUMN_NAMES)));
-        List<RecordShape> shapes = List.of(
-                MysqlTablesTest.createShape(names.getFirst(), columnNames),
-                MysqlTablesTest.createShape(names.getLast(), COLUMN_NAMES));
+                names.stream()
+                        .map(name -> declareTable(name, name.equals(names.getFirst()) ? columnNames : COLUMN_NAMES))
+                        .toList());
+        List<RecordShape> shapes = names.stream()
+                .map(name ->
+                        MysqlTablesTest.createShape(name, name.equals(names.getFirst()) ? columnNames : COLUMN_NAMES))
+                .toList();
         Snapshot snapshot = new Snapshot(new SnapshotScan(millis, millis, Map.of()), shapes, position);
         // The tracker opens no connection.
         try (StreamTracker tracker = position.openTracker(
                 KafkaCluster.parse("kafka://localhost/shop"),
                 DebeziumSettings.UNVERIFIED,
                 new TopicPosition(snapshot, Map.of()))) {
-            tables = TableSuccession.matchTables(tables, snapshot, tracker, _ -> hasColumnGrants);
+            tables = TableSuccession.matchTables(
+                    tables, snapshot, tracker, _ -> hasColumnGrants, (_, _) -> hasTableGrants);
             problemsByName = tracker.getProblemsByName();
         }
     }
