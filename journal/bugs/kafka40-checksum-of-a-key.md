@@ -6,6 +6,10 @@
 
 **Fix.** After a change of a key column, the heartbeat has a checksum of each column, and all mirrored ones must be equal.
 
-**Cost.** One hash for each value on both sides. For 50,000 rows of 10 integers on two busy cores, the heartbeat took 862 ms, and 111 ms for one column. A table fails if that exceeds Debezium's `database.query.timeout.ms`, or if it has lost a column since its last record.
+**Cost.** One hash for each value on both sides. For 50,000 rows of 10 integers on two busy cores, the heartbeat took 862 ms, and 111 ms for one column. A table fails if that exceeds Debezium's `database.query.timeout.ms`.
 
 **Test.** `KafkaSourceTest.ddlWithoutRecordsFailsOnlyItsTables`, `kafka/checksum_accepts_renumbered_key.py`.
+
+## KAFKA53: the comparison failed valid tables
+
+An independent test found that it needed a checksum of each excluded, dropped or renamed column too. It now skips the first two kinds, and compares the third under its new name. `kafka/widened_key_fails_valid_table.py`.

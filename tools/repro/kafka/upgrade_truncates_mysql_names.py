@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """P249: release 0.5.0 saved MySQL's names of over 63 bytes in full, so the snapshot after an upgrade takes them for other tables and columns.
 
-The view must keep its rows, and the source must have no error. `--control` uses names of 63 bytes. Needs LIVEMIRROR_0_5_0.
+The view must keep its rows, and the source must have no error. `--control` uses names of 63 bytes.
+In the case `excluded`, a long name is also in excluded_tables, which 0.5.0 has ignored. Needs LIVEMIRROR_0_5_0.
 """
 
 import os
@@ -18,6 +19,7 @@ from debezium_source import Case, parse_options, start_servers
 def main() -> tuple[bool, str]:
     launcher, cluster_module.LAUNCHER = cluster_module.LAUNCHER, os.environ["LIVEMIRROR_0_5_0"]
     column_name, table_name, excluded_name = (letter * (63 if options.control else 64) for letter in "ctx")
+    excluded_names = ["heartbeat", *([excluded_name] if "excluded" in options.case else [])]
     with start_servers(worker_settings={"offset.flush.interval.ms": 1000}) as (cluster, kafka), ExitStack() as cleanup:
         case = Case("shop", cluster, kafka, cleanup, True)
         case.create_mysql(f"CREATE TABLE item (id int PRIMARY KEY, {column_name} int)", "INSERT INTO item VALUES (1, 2)",
@@ -25,7 +27,7 @@ def main() -> tuple[bool, str]:
                             for sql in (f"CREATE TABLE {name} ({name[0]}_id int PRIMARY KEY)", f"INSERT INTO {name} VALUES (1)")))
         case.start_connector()
         case.wait_for_stream()
-        cluster.execute(f"CREATE SOURCE shop FROM KAFKA '{kafka.format_url('shop').split('?')[0]}' WITH (excluded_tables = 'heartbeat, {excluded_name}')")
+        cluster.execute(f"CREATE SOURCE shop FROM KAFKA '{kafka.format_url('shop').split('?')[0]}' WITH (excluded_tables = '{', '.join(excluded_names)}')")
         wait_until(lambda: cluster.execute("TABLE item").rows, "release 0.5.0 has loaded the table")
         cluster.execute("CREATE VIEW item_view AS SELECT * FROM item")
         tables_sql = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1"
@@ -39,9 +41,9 @@ def main() -> tuple[bool, str]:
         error = case.get_source_status()[3]
         print(f"after the upgrade: tables={cluster.execute(tables_sql).rows}\n{error=}", flush=True)
         answers = [cluster.execute(f"TABLE {name}").rows for name in ("item_view", table_name)]
-        has_excluded_table = (excluded_name[:63],) in cluster.execute(tables_sql).rows
+        has_excluded_table = "excluded" in options.case and (excluded_name[:63],) in cluster.execute(tables_sql).rows
     return answers == [[("1", "2")], [("1",)]] and not error and not has_excluded_table, f"{answers=} {error=} {has_excluded_table=}"
 
 
-options = parse_options([])
+options = parse_options(["mirrored", "excluded"])
 run_main("upgrade_truncates_mysql_names", main)

@@ -35,6 +35,13 @@ record ColumnChecksums(List<String> keyNames, Map<String, Long> sumsByName) {
                                 Map.Entry::getKey, sum -> sum.getValue().asLong())));
     }
 
+    /** The mirrored table keeps a renamed column's name until its next record. {@code presentNames} is by that name. */
+    ColumnChecksums withMirroredNames(Map<String, String> presentNames) {
+        Map<String, Long> sums = new HashMap<>(sumsByName);
+        presentNames.forEach((name, presentName) -> sums.computeIfAbsent(name, _ -> sumsByName.get(presentName)));
+        return new ColumnChecksums(keyNames, sums);
+    }
+
     /** Returns the columns whose mirrored rows have these checksums now. No transaction may be open. */
     Set<String> listEqualNames(ConnectorContext context, FollowedTables tables, FollowedTable table) {
         Map<String, String> sqlByName = new HashMap<>();

@@ -109,11 +109,13 @@ final class CountVerifier {
                 if (hasRestoredName && !isCopied) {
                     problemsByName.putIfAbsent(name, ReportComparison.REPLACED);
                 }
-                problemsByName.computeIfAbsent(name, _ -> findProblem(name, table, count, columnNames, tables));
+                Set<String> droppedNames = listDroppedNames(report, name, table);
+                problemsByName.computeIfAbsent(
+                        name, _ -> findProblem(name, table, count, columnNames, droppedNames, tables));
                 if (isCopied
                         && count.count() > 0
                         && !problemsByName.containsKey(name)
-                        && !hasEqualRows(name, count, tables, listDroppedNames(report, name, table))) {
+                        && !hasEqualRows(name, count, tables, droppedNames)) {
                     problemsByName.put(
                             name, "can have been unlogged or renamed between two heartbeats; " + Remedies.NEW_SNAPSHOT);
                 }
@@ -129,12 +131,17 @@ final class CountVerifier {
     }
 
     private @Nullable String findProblem(
-            String name, CatalogReport.Table table, RowCount count, Set<String> columnNames, TopicTables tables) {
+            String name,
+            CatalogReport.Table table,
+            RowCount count,
+            Set<String> columnNames,
+            Set<String> droppedNames,
+            TopicTables tables) {
         for (String columnName : columnNames) {
             // A permutation of a key column's values shows only in the checksums of the other columns.
             if (!compareChecksums(name, count, tables).contains(columnName)
                     || (count.checksums().keyNames().contains(columnName)
-                            && !hasEqualRows(name, count, tables, Set.of()))) {
+                            && !hasEqualRows(name, count, tables, droppedNames))) {
                 return ReportComparison.describeRewrite(columnName);
             }
         }

@@ -252,6 +252,12 @@ final class MysqlTables {
                     .forEach((oldName, names) ->
                             columnNames.put(resolver.apply(oldName).formatId(), names));
             applyEffect(effect, resolver, mirroredTables);
+            // Debezium reports no definition for a name that a later part of the same RENAME TABLE removes.
+            effect.newNames().forEach((oldName, name) -> {
+                if (reportedTables.isEmpty() && resolver.apply(name).definition == null) {
+                    putTable(resolver.apply(name).withDefinition(definitions.get(oldName)));
+                }
+            });
         });
         adoptDefinitions(payload, nameFolding, traitsById, mirroredTables);
         return new Renames(newIds, columnNames);

@@ -276,7 +276,7 @@ final class TableSuccession {
     }
 
     /** Returns the present name of each column, by mirrored name. It omits one that was dropped, if another has its name. */
-    private static SequencedMap<String, String> mapPostgresNames(PublishedTable old, StreamTracker tracker) {
+    static SequencedMap<String, String> mapPostgresNames(PublishedTable old, StreamTracker tracker) {
         List<String> pairs = List.of(old.membership().split("\0", -1));
         Map<String, Integer> attributeNumbers = tracker.mapColumnNumbers(old.formatName());
         SequencedMap<String, String> names = new LinkedHashMap<>();

@@ -160,7 +160,12 @@ final class TopicTables {
     Set<String> listEqualColumnNames(String name, ColumnChecksums checksums) {
         List<FollowedTable> found = findTables(name);
         Set<String> names = new HashSet<>(listExcludedColumnNames(name));
-        found.stream().limit(1).forEach(table -> names.addAll(checksums.listEqualNames(context, tables, table)));
+        found.stream()
+                .limit(1)
+                .forEach(table -> names.addAll(checksums
+                        .withMirroredNames(TableSuccession.mapPostgresNames(
+                                table.getMapping().source(), tracker))
+                        .listEqualNames(context, tables, table)));
         return names;
     }
 

@@ -34,6 +34,16 @@ class MysqlTablesTest {
     }
 
     @Test
+    void temporaryNameOfASwapKeepsItsTable() {
+        Stream.of("item", "draft").forEach(this::createFilledTable);
+        applyStatement("RENAME TABLE item TO spare");
+        applyStatement("RENAME TABLE draft TO item", "item");
+        assertThat(applyStatement("RENAME TABLE spare TO draft", "draft").newIds())
+                .isEqualTo(Map.of("shop.spare", "shop.draft"));
+        assertThat(tables.containsTable("shop.spare")).isFalse();
+    }
+
+    @Test
     void foldedTableHasTheNameOfItsRows() {
         applyStatement("CREATE TABLE Item (id int PRIMARY KEY)", "Item");
         tables.addRows(createShape("item", "id"));
@@ -96,17 +106,18 @@ class MysqlTablesTest {
     }
 
     /** Debezium reports the definitions of {@code reportedNames}. The tables then pass through a checkpoint. */
-    private void applyStatement(String sql, String... reportedNames) {
+    private MysqlTables.Renames applyStatement(String sql, String... reportedNames) {
         Map<String, Object> definition = Map.of(
                 "primaryKeyColumnNames", List.of("id"), "columns", List.of(Map.of("name", "id", "typeName", "INT")));
         List<Map<String, Object>> changes = Stream.of(reportedNames)
                 .map(name -> Map.of("id", "\"shop\".\"%s\"".formatted(name), "table", definition))
                 .toList();
-        tables.applyStatement(
+        MysqlTables.Renames renames = tables.applyStatement(
                 toJson(Map.of("databaseName", "shop", "ddl", sql, "tableChanges", changes)), true, false, Map.of());
         tables = new MysqlTables(
                 List.of(RecordParser.MAPPER.convertValue(toJson(tables.listTables()), MysqlTables.Table[].class)),
                 DebeziumSettings.UNVERIFIED);
+        return renames;
     }
 
     /** The first column is the key. */

@@ -225,7 +225,7 @@ class KafkaSourceTest extends KafkaTestBase {
                 ALTER TABLE @_low SET UNLOGGED; DELETE FROM @; ALTER TABLE @_low SET LOGGED | @
                 ALTER TABLE @_low SET UNLOGGED; UPDATE @ SET a = 2; ALTER TABLE @_low SET LOGGED | @
                 ALTER TABLE @_low SET UNLOGGED; UPDATE @ SET a = 2; ALTER TABLE @_low SET LOGGED; ALTER TABLE @ ADD b float8 DEFAULT random() | @
-                DELETE FROM @_other; INSERT INTO @_other VALUES (5, 5); ALTER TABLE @_other SET UNLOGGED; UPDATE @_other SET a = 2; ALTER TABLE @_other SET LOGGED | @_other
+                DELETE FROM @; INSERT INTO @ VALUES (2, 1); ALTER TABLE @_low SET UNLOGGED; UPDATE @ SET a = 2; ALTER TABLE @_low SET LOGGED | @
                 ALTER TABLE @_other RENAME TO @_x; UPDATE @_x SET a = 2; ALTER TABLE @_x RENAME TO @_other | @_other
                 TRUNCATE @_other; INSERT INTO @_other VALUES (1, 1); ALTER TABLE @_other SET (autovacuum_enabled = off), ALTER a TYPE int USING 2 | @_other
                 INSERT INTO @_other VALUES (6, 6); ALTER TABLE @_other ALTER id TYPE bigint USING 11 - id | @_other
