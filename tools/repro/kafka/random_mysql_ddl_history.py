@@ -270,7 +270,10 @@ class History(FaultHistory):
                 if task["state"] == "FAILED":
                     print(f"failed task: {shorten_text(task['trace'].rpartition('Caused by')[2], 200)}", flush=True)
                     self.counts["failed tasks"] += 1
-                    if self.has_atomic_exchange and "internal schema size" in task["trace"] and case.settings.get("snapshot.mode") is None:
+                    # After a restart, Debezium can apply its last DDL a second time (mysql_rename_stops_debezium.py).
+                    has_repeated_ddl = case.has_trigger and "Trying to change column" in task["trace"]
+                    has_lost_column = self.has_atomic_exchange and "internal schema size" in task["trace"]
+                    if (has_repeated_ddl or has_lost_column) and case.settings.get("snapshot.mode") is None:
                         return False
                     case.kafka.send_request("POST", f"connectors/{case.name}/tasks/0/restart")
                     time.sleep(2)
@@ -362,6 +365,7 @@ class History(FaultHistory):
         if needs_snapshot:
             self.take_new_snapshot(False)
             self.compare_tables()
+            require(not self.may_have_unread_renames, "the source has stopped after a snapshot without a fault")
 
 
 run_history("random_mysql_ddl_history", History, 3)
