@@ -7,6 +7,7 @@
   </appender>
   <logger name="io.livemirror" level="${LIVEMIRROR_LOG_LEVEL:-INFO}"/>
   <logger name="org.apache.kafka" level="OFF"/> <!-- It logs each retry. system.sources has the cause. -->
+  <logger name="org.apache.parquet" level="ERROR"/> <!-- It warns about valid files. A failure is an exception. -->
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -81,7 +81,11 @@ public final class DirectoryObjectStore implements ObjectStore {
     @Override
     public void put(String key, MemorySegment content) throws IOException {
         diskSpace.refreshFreeBytes();
-        diskSpace.checkRoomForFile(content.byteSize());
+        try {
+            diskSpace.checkRoomForFile(content.byteSize());
+        } catch (IOException e) {
+            throw explainWriteFailure(resolveKey(key), e);
+        }
         publish(key, content, DirectoryObjectStore::moveUpload);
     }
 
@@ -254,7 +258,11 @@ public final class DirectoryObjectStore implements ObjectStore {
         boolean isDurable = false;
         try (var _ = runningUploads.startUpload();
                 DiskFile file = disk.openFile(upload)) {
-            file.writePaced(0, content);
+            try {
+                file.writePaced(0, content);
+            } catch (IOException e) {
+                throw explainWriteFailure(target, e);
+            }
             publishFile(target, upload, publication);
             isDurable = true;
         } finally {
@@ -262,6 +270,13 @@ public final class DirectoryObjectStore implements ObjectStore {
                 Files.deleteIfExists(upload);
             }
         }
+    }
+
+    /** The error of a write, such as that of a full disk, has no path. Subclasses keep their meaning. */
+    private static IOException explainWriteFailure(Path target, IOException failure) {
+        return failure.getClass() == IOException.class
+                ? new IOException("object_store file %s: %s".formatted(target, failure.getMessage()), failure)
+                : failure;
     }
 
     private void publishFile(Path target, Path upload, Publication publication) throws IOException {

@@ -202,7 +202,7 @@ final class NodeErasure {
         List<ObjectName> names = storage.getInventory(sourceId).listObjects();
         return retainedObjectsBySourceId
                 .computeIfAbsent(sourceId, _ -> new RetainedObjects(new ObjectRoots(storage), sourceId))
-                .selectUnreferenced(catalogs.getCatalog(), new ObjectInventory.DeletionCandidates(names, false, 0))
+                .selectUnreferenced(catalogs, new ObjectInventory.DeletionCandidates(names, false, 0))
                 .names();
     }
 

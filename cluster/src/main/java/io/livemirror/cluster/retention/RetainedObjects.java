@@ -1,6 +1,8 @@
 package io.livemirror.cluster.retention;
 
 import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogService;
+import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.storage.ObjectInventory.DeletionCandidates;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
@@ -26,8 +28,22 @@ public final class RetainedObjects {
     }
 
     /** Returns those of {@code candidates} that no root references. Blocks, and throws if a root is unreadable. */
-    public synchronized DeletionCandidates selectUnreferenced(Catalog catalog, DeletionCandidates candidates)
+    public synchronized DeletionCandidates selectUnreferenced(CatalogService catalogs, DeletionCandidates candidates)
             throws IOException {
+        while (true) {
+            Catalog catalog = catalogs.getCatalog();
+            try {
+                return selectUnreferenced(catalog, candidates);
+            } catch (UnreadableFileException e) {
+                // The objects of a dropped snapshot are deleted, so only the newest catalog shows that one is damaged.
+                if (catalogs.refresh().snapshots().containsAll(catalog.snapshots())) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private DeletionCandidates selectUnreferenced(Catalog catalog, DeletionCandidates candidates) throws IOException {
         if (candidates.names().isEmpty()) {
             return candidates;
         }

@@ -9,12 +9,15 @@ import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 
 /** A stored SCRAM-SHA-256 password, in PostgreSQL's format {@code SCRAM-SHA-256$iterations:salt$storedKey:serverKey}. */
 public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
@@ -75,9 +78,24 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
                 && MessageDigest.isEqual(storedKey, derive(password, salt, iterationCount).storedKey);
     }
 
+    private static byte[] saltPassword(char[] password, byte[] salt, int iterationCount) {
+        try {
+            return ScramFunctions.saltedPassword(
+                    SCRAM_SHA_256, StringPreparation.POSTGRESQL_PREPARATION, password, salt, iterationCount);
+        } catch (IllegalArgumentException _) {
+            // The library refuses a password that SASLprep makes empty, which PostgreSQL uses as it is.
+            try {
+                return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+                        .generateSecret(new PBEKeySpec(password, salt, iterationCount, 256))
+                        .getEncoded();
+            } catch (GeneralSecurityException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+
     private static ScramVerifier derive(String password, byte[] salt, int iterationCount) {
-        byte[] saltedPassword = ScramFunctions.saltedPassword(
-                SCRAM_SHA_256, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, iterationCount);
+        byte[] saltedPassword = saltPassword(password.toCharArray(), salt, iterationCount);
         byte[] clientKey = ScramFunctions.clientKey(SCRAM_SHA_256, saltedPassword);
         return new ScramVerifier(
                 iterationCount,

@@ -138,7 +138,7 @@ final class ObjectCollector {
                 ObjectInventory.DeletionCandidates candidates = listed == null
                         ? listDroppedObjects()
                         : context.getInventory(sourceId).listCandidates(listed, collectPinnedTables(leases));
-                return retainedObjects.selectUnreferenced(context.catalogs().getCatalog(), candidates);
+                return retainedObjects.selectUnreferenced(context.catalogs(), candidates);
             });
             context.runBlocking(
                     "list the garbage of sourceId=" + sourceId,
