@@ -384,3 +384,33 @@ three recovery procedures were not run at any rate.
 - SeaweedFS created the volumes of a second server on the first while both had the same ports, so run 41 filled one disk. Other ports solved it.
 - Copying old disks, five caches and the store's garbage took run 39 past its disk limit within one fault, and the limit is checked only between faults.
 - It called the documented `55000` of a query with `max_staleness` during a catalog change a violation. That is now allowed after 250 ms, and a mutation keeps it narrow.
+
+## Release 0.6.0
+
+### Writable tables and named snapshots in a recovery
+
+The three recovery procedures had excluded both features, although the manual promises that a put-back leaves them readable. The recorder now notes when it copied the
+store and when it put the copy back. A write that was visible before the copy must survive, and one whose `COMMIT` followed it must be gone. The first later read decides
+a `COMMIT` that was in progress, and all others must agree. Only a snapshot that became ready after the copy can fail. Nine new mutations test these rules and those below.
+
+- **Stricter:** a missing object after a put-back is excused only for a statement that reads a source. A write whose `08007` says that it is stored must be readable after the outage.
+- **One error is now allowed:** that `08007`, while the gateway or several nodes have an outage. The manual documents it, and run 47 reported it for `DROP SNAPSHOT` with two nodes lost.
+- **The recorder's mistakes:** its MySQL server had `sync_binlog = 0`, so a crash caused the documented reload. The server's settings were changed, and the rule was not. It also sent an older heartbeat than the manual's.
+
+### Runs on five cores
+
+The machine was shared, and all runs but 46 and 52 lacked the optimizing compiler. No run kept the lag limits, which these cores cannot decide: the healthy p99 was 78 to 524 ms.
+All but run 52 had writable tables and named snapshots. Runs 46 to 49 had the product of 1eccfa6f, and the others that of 4f14a4d7.
+
+| Run | Sources beside the pushed ones, and servers | Changes/s | Faults | Answers compared | Result, apart from lag |
+| --- | --- | --- | --- | --- | --- |
+| 46 | Every kind, TLS, S3, a worker | 1,200 | None | | Aborted: the saturated cores gave no fresh answer in 90 s. |
+| 47 | PostgreSQL | 1,300 | The three recoveries | 8,116 | The `08007` above. The coverage lacked the queries of `alter_table`. |
+| 48 | MySQL, also through Kafka; TLS, S3, a worker, partitions | 1,100 | 18 | 22,730 | 22 refusals during the reload above |
+| 49 | PostgreSQL and MySQL; TLS, S3, a worker | 1,100 | 4, with the three recoveries | 9,125 | No violation |
+| 50 | None | 6,000 | An upgrade from 0.5.0 node by node, DDL, the three recoveries, a backup | 33,440 | No violation |
+| 51 | PostgreSQL, also through Kafka; TLS, S3, a worker, partitions | 1,000 | 12 of 16 | 17,556 | No violation |
+| 52 | Eight of the benchmark | 63,000 | 7 | 10,140 | No violation |
+| 53 | MySQL with durable settings, also through Kafka; a worker | 800 | 6, with two crashes of MySQL | 6,193 | No violation |
+
+Every mutation was detected. In run 51 a PostgreSQL source's leader moved away from the slow disk, and the source's reconnection caused a lag of 1.9 s.
