@@ -37,5 +37,3 @@ cores of a busy machine, which cannot settle the rows that need a high rate.
 | `stress/random_schema_load.py --seed 5001`, which had time for rounds 0 and 1, and then its largest of the first six, with `--first-round 3 --seconds 20` | e7b3568f | Both passed, within 719 of 1,024 MiB. Round 3 needed 269 s of its 300 to catch up after its outage, at a load average of 190, with its sources finishing one by one. |
 | `bench --scenario source-down --rate 20000 --rows 500000 --sources 6 --memory 2g --duration 100s --warm-up 10s --no-pinning`, on five cores | e7b3568f | **Failed, unexplained.** The median probe took 2 s from the start to the end, also before the silence. No answer was wrong. The load average was about 130, and the log stalled 39% of the time. |
 | The same, before the fix of HANG12 | 389b6afc | Failed too, with the same start, but the median probe fell to 4 ms during the silence and stayed there. The load average fell to 62, and the log stalled 5% of the time. So a regression is not excluded. |
-
-The promise check cannot combine those procedures with writable tables or named snapshots.
