@@ -67,8 +67,11 @@ class ReturningTableTest extends MirrorTestBase {
         mirrorWage(CREATE_WAGE);
         emptyWage();
         shard.execute("ALTER TABLE pay ATTACH PARTITION old_wage DEFAULT");
-        assertEqualAfterLoad(shard, "SELECT id FROM pay");
+        assertTableFails(shard, "pay", "excluded columns");
+        cluster.execute("ALTER TABLE pay DROP pin");
+        waitUntilEqual(shard, "SELECT id FROM pay");
 
+        assertThat(queryMirror(shard, "TABLE pay")).containsExactly("1|public");
         assertThat(listReaders("pay")).containsExactly("clerk");
     }
 
