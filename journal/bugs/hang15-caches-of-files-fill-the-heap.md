@@ -8,6 +8,11 @@
 
 **What remains.** The bounds still do not fit together. At `1g`, those that cannot evict add up to about the whole heap, if metadata is at its limit too. No run has reached that.
 Fixed shares for all four were rejected: metadata would get less than 0.5.0 has admitted, so such data would not open.
+In `stress/metadata_near_its_limit.py --case outage`, 22,000 filled tables took the live heap to 184 of 384 MiB. An S3 outage under load raised it to 217 MiB before the senders stalled, and the node caught up.
+That run had no pins, cached aggregates or wide definitions.
+
+**A replica that was down.** `--case returning_replica` shows that one [stops on its return](hang14-connector-fills-a-followers-heap.md): two of the node's eight did, and it stayed unready.
+All three nodes answered at a new snapshot. No fix was run. To prevent it, the other nodes would have to stop ingest for a node that is down.
 
 **Cost.** A statement at the limit waits for a second collection, and footers are read more often for a minute.
 
