@@ -177,6 +177,16 @@ final class SchemaWatcher {
     /** Applies {@code reading} with the definitions of {@code mappings} for the tables whose values it can discard, if that is possible. */
     private boolean tryApplyPart(Reading reading, Map<String, TableMapping> mappings, boolean isAhead)
             throws SQLException {
+        return tryApplyPart(reading, mappings, Map.of(), isAhead);
+    }
+
+    /** {@code replacements} has, by OID, the definitions that replace some of the retained ones. */
+    private boolean tryApplyPart(
+            Reading reading,
+            Map<String, TableMapping> mappings,
+            Map<Integer, PublishedTable> replacements,
+            boolean isAhead)
+            throws SQLException {
         Publication whole = reading.publication;
         List<PublishedTable> retained = tables.listRetainingTables(whole, mappings);
         Set<Integer> oids = retained.stream().map(PublishedTable::oid).collect(Collectors.toSet());
@@ -191,7 +201,15 @@ final class SchemaWatcher {
         if (!tables.canRetainTables(part, whole, measureMembers(part))) {
             return false;
         }
-        applyReading(new Reading(applied == null ? 0 : applied.number, part, true), isAhead);
+        Publication replaced = new Publication(
+                retained.stream()
+                        .map(table -> replacements.getOrDefault(table.oid(), table))
+                        .toList(),
+                part.partitions(),
+                part.defaultsByOid(),
+                part.version(),
+                part.databaseOids());
+        applyReading(new Reading(applied == null ? 0 : applied.number, replaced, true), isAhead);
         return true;
     }
 
@@ -265,10 +283,15 @@ final class SchemaWatcher {
     private boolean tryPrecedeReading(
             Reading next, StreamedRelation relation, int xid, BooleanSupplier condition, MessageQueue messages)
             throws SQLException {
-        if (canPrecede(relation, condition, next)
-                || (!tables.mayDiscardValues(next.publication, relation.oid)
-                        && tryApplyPart(next, tables.getMappings(), false)
-                        && canPrecede(relation, condition, next))) {
+        if (canPrecede(relation, condition, next)) {
+            return true;
+        }
+        boolean discardsValues = tables.mayDiscardValues(next.publication, relation.oid);
+        Map<Integer, PublishedTable> intermediateTables =
+                discardsValues ? relation.deriveIntermediateTables(tables, next.publication) : Map.of();
+        if ((!discardsValues || !intermediateTables.isEmpty())
+                && tryApplyPart(next, tables.getMappings(), intermediateTables, false)
+                && canPrecede(relation, condition, next)) {
             return true;
         }
         if (!tables.mayDiscardValues(next.publication)

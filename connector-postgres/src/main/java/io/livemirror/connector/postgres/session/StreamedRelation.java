@@ -135,6 +135,22 @@ final class StreamedRelation {
                         .anyMatch(current -> current.shape().equals(shape));
     }
 
+    /** Returns, by OID, the definitions that the message shows for the relation's tables; see {@link IntermediateDefinition}. */
+    Map<Integer, PublishedTable> deriveIntermediateTables(FollowedTables tables, Publication later) {
+        Map<Integer, PublishedTable> tablesByOid = new HashMap<>();
+        for (FollowedTable table : tables.findTables(oid)) {
+            PublishedTable known = table.getMapping().source();
+            PublishedTable current = AffectedTables.mapTablesByOid(later).get(known.oid());
+            PublishedTable intermediate =
+                    current == null ? null : IntermediateDefinition.deriveTable(known, current, shape);
+            if (intermediate == null) {
+                return Map.of();
+            }
+            tablesByOid.put(known.oid(), intermediate);
+        }
+        return tablesByOid;
+    }
+
     private static boolean hasSameMembers(PublishedTable first, PublishedTable second) {
         return first.hierarchy().members().equals(second.hierarchy().members())
                 && first.fileNodes().equals(second.fileNodes());

@@ -414,7 +414,7 @@ public final class FollowedTables {
 
     /** The catalog must not lose values to {@code publication} while the log can still lose the transactions before that DDL. */
     public void saveChangesBefore(PublishedTables publication) {
-        if (!log.isInTransaction() && mayDiscardValues(publication)) {
+        if (mayDiscardValues(publication)) {
             log.flushAndWait();
         }
     }
