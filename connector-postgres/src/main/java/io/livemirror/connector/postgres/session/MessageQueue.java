@@ -4,9 +4,11 @@ import io.livemirror.connector.postgres.source.ReplicationStream;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The messages of the replication stream, with a view of those that follow the current one. */
 final class MessageQueue {
@@ -19,13 +21,26 @@ final class MessageQueue {
 
     private final ReplicationStream stream;
     private final Queue<ByteBuffer> messages = new ArrayDeque<>();
+    private ByteBuffer current = ByteBuffer.allocate(0);
+    private int currentPosition;
 
     MessageQueue(ReplicationStream stream) {
         this.stream = stream;
     }
 
     ByteBuffer readMessage() throws SQLException {
-        return messages.isEmpty() ? stream.readMessage() : messages.remove();
+        ByteBuffer message = messages.isEmpty() ? stream.readMessage() : messages.remove();
+        current = message;
+        currentPosition = message.position();
+        return message;
+    }
+
+    /** Returns views of the message that is being applied and of the prefetched ones, each positioned at its type. */
+    List<ByteBuffer> copyUnappliedMessages() {
+        return Stream.concat(
+                        Stream.of(current.duplicate().position(currentPosition)),
+                        messages.stream().map(ByteBuffer::duplicate))
+                .toList();
     }
 
     /** Blocks for the next message, and returns its type. */

@@ -95,6 +95,10 @@ final class SchemaWatcher {
     /** The number of deferred readings that were applied since the last published heartbeat. */
     private int unpublishedReadingCount;
 
+    /** The stream's messages while its own thread applies readings, and otherwise null. */
+    private @Nullable MessageQueue streamMessages;
+
+    private int streamXid;
     private long boundaryLsn;
     private long boundaryMicros;
 
@@ -239,10 +243,20 @@ final class SchemaWatcher {
         if (reading.number > previous.number
                 && deferredReadings.size() < MAX_DEFERRED_READING_COUNT
                 && !previous.publication.hasSameTables(reading.publication)
-                && (!deferredReadings.isEmpty() || tables.mayDiscardValues(reading.publication))) {
+                && (!deferredReadings.isEmpty()
+                        || tables.mayDiscardValues(reading.publication)
+                        || (streamMessages == null && hasNewMembers(reading.publication)))) {
             deferredReadings.add(reading);
         }
         return !deferredReadings.isEmpty();
+    }
+
+    /** Only the stream can prove that such a member has brought no rows, which spares its table a reload. */
+    private boolean hasNewMembers(Publication publication) {
+        Map<Integer, PublishedTable> knownTables = tables.getSourceTablesByOid();
+        return publication.tables().stream()
+                .anyMatch(table ->
+                        !NewMemberVerifier.listNewMembers(knownTables, table).isEmpty());
     }
 
     /** Waits until a reading has the DDL of transaction {@code xid} and all earlier ones. The caller holds the lock. */
@@ -257,6 +271,7 @@ final class SchemaWatcher {
     void includeRelation(StreamedRelation relation, int xid, BooleanSupplier condition, MessageQueue messages)
             throws SQLException, IOException, InterruptedException {
         long revision = tables.getRevision();
+        streamMessages = messages;
         while (!includesTransaction(applied, xid)) {
             if (deferredReadings.isEmpty()) {
                 Reading reading = readPrecedingDdl(xid);
@@ -271,6 +286,7 @@ final class SchemaWatcher {
             }
             applyReading(next, false);
         }
+        streamMessages = null;
         if (tables.getRevision() != revision) {
             tables.storeUnsavedState();
         }
@@ -406,6 +422,7 @@ final class SchemaWatcher {
     /** Records that the stream has reached transaction {@code xid}. The caller holds the lock. */
     void recordTransaction(int xid, long lsn, long micros) {
         recordBoundary(lsn, micros);
+        streamXid = xid;
         tables.revertibleDdl.recordTransaction(xid);
         if (!includesTransaction(checked, xid)) {
             uncheckedXids.add(xid);
@@ -465,12 +482,14 @@ final class SchemaWatcher {
     }
 
     /** Follows any change to the mirrored tables, and all DDL up to the stream's position. The caller holds the lock. */
-    void followDefinitions() throws SQLException, InterruptedException {
+    void followDefinitions(MessageQueue messages) throws SQLException, InterruptedException {
+        streamMessages = messages;
         while (!deferredReadings.isEmpty()
                 && !deferredReadings.getFirst().followsBoundary(boundaryLsn, boundaryMicros)) {
             applyReading(deferredReadings.getFirst(), false);
         }
         followReading(deferredReadings.isEmpty() ? checkCatalog(0) : deferredReadings.getLast(), false);
+        streamMessages = null;
     }
 
     /** Follows any change to the mirrored tables or to the mappings. The caller holds the lock. */
@@ -623,7 +642,12 @@ final class SchemaWatcher {
         synchronized (connection) {
             verified = DefaultSampler.verifyDefaults(connection, reading.publication, tables.getSourceTablesByOid());
         }
-        tables.reconcileTables(verified, measureMembers(reading.publication), isStreamCurrent, isAhead);
+        MemberSizes sizes = measureMembers(reading.publication);
+        if (streamMessages != null) {
+            sizes = sizes.withStreamedOids(new NewMemberVerifier(tables, connection, streamMessages)
+                    .verifyMembers(reading.publication, sizes.emptyOids(), streamXid));
+        }
+        tables.reconcileTables(verified, sizes, isStreamCurrent, isAhead);
         if (wasDeferred && !deferredNames.isEmpty()) {
             tables.recordTransientNames(Map.copyOf(deferredNames));
             deferredNames.clear();

@@ -141,7 +141,7 @@ final class StreamApplier {
         }
         // The effects of DDL must be visible at this heartbeat, whose own transaction commits later.
         tables.log.setTimestamp(pendingHeartbeatMicros);
-        watcher.followDefinitions();
+        watcher.followDefinitions(messages);
         return !isTransactional && finishTransaction(lsn);
     }
 

@@ -229,7 +229,9 @@ final class ChangeClassifier {
             Long oldFileNode = previous.fileNodes().get(oid);
             boolean isEmpty = sizes.emptyOids().contains(oid) && !hasNewColumn;
             boolean isHarmless = oldFileNode == null
-                    ? isStreamedSinceCreation(oid) || (isEmpty && file.getValue() == oid)
+                    ? isStreamedSinceCreation(oid)
+                            || (isEmpty && file.getValue() == oid)
+                            || (sizes.streamedOids().contains(oid) && !hasNewColumn)
                     // Such a file comes from a TRUNCATE that is sent, or from VACUUM FULL.
                     : oldFileNode.equals(file.getValue()) || (!hasAlteredColumn && current.hasExplainedFile(oid));
             if (!isHarmless && !(isEmpty && addPurge(current, oid))) {
