@@ -235,7 +235,8 @@ class DdlPositionTest extends MirrorTestBase {
                 "CASE status WHEN 'paid' THEN true END",
                 "NULLIF(status, 'paid') IS NULL",
                 "status IS DISTINCT FROM 'paid'",
-                "(id, status) >= (1, 'paid')"
+                "(id, status) >= (1, 'paid')",
+                "NULLIF(status, 'paid') IS NULL AND NULLIF(status::text, 'paid') IS NOT NULL"
             })
     void deletedRowHasNoValueOfAnotherSearchPath(String expression) throws Exception {
         mirrorTables("""
@@ -258,6 +259,25 @@ class DdlPositionTest extends MirrorTestBase {
             CREATE EXTENSION citext; CREATE FUNCTION is_paid%s;
             CREATE TABLE job (id int PRIMARY KEY, status citext, paid bool GENERATED ALWAYS AS (is_paid(status)) STORED)""".formatted(definition), "TABLE job");
         assertThat(assertEachSnapshot("TABLE job", "INSERT INTO job VALUES (1, 'PAID')", "DELETE FROM job"))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CASE status WHEN 'new' THEN 'WHEN (, '' END' WHEN 'paid' THEN CASE WHEN id > 0 THEN 'b' END ELSE 'c' END",
+                "NULLIF(status, 'paid')",
+                "status IS DISTINCT FROM 'paid'",
+                "(ARRAY[NULLIF(status, 'new'), 'x'])[1] IS NOT DISTINCT FROM NULLIF(CASE status WHEN 'paid' THEN 'paid'::citext END, 'x')"
+            })
+    void implicitOperatorOfAnExtensionRefusesNoSnapshot(String expression) throws Exception {
+        mirrorTables("""
+            CREATE EXTENSION citext;
+            CREATE TABLE job (id int PRIMARY KEY, status citext, label text GENERATED ALWAYS AS ((%s)::text) STORED)""".formatted(expression), "TABLE job");
+        assertThat(assertEachSnapshot(
+                        "TABLE job ORDER BY id",
+                        "INSERT INTO job VALUES (1, 'PAID'), (2, 'New'), (3, 'other'), (4, NULL)",
+                        "DELETE FROM job"))
                 .isZero();
     }
 

@@ -3,6 +3,7 @@ package io.livemirror.connector.postgres.session;
 import io.livemirror.connector.postgres.decode.TextTuple;
 import io.livemirror.connector.postgres.source.CopyStream;
 import io.livemirror.connector.postgres.source.EvaluationChecker;
+import io.livemirror.connector.postgres.source.ImplicitOperators;
 import io.livemirror.connector.postgres.source.ObjectNames;
 import io.livemirror.connector.postgres.source.SourceConnection;
 import io.livemirror.connector.postgres.source.TableLocks;
@@ -94,6 +95,10 @@ final class GeneratedColumns {
             List<Integer> inputNumbers,
             boolean isRead,
             String operatorSchema) {
+        Column withExpression(String expression) {
+            return new Column(name, type, collateClause, List.of(expression), inputNumbers, isRead, operatorSchema);
+        }
+
         /** Uses the type's own operator, which the key's index supports. */
         String formatEquality(String value) {
             return "t.%s::%s OPERATOR(%s.=) %s".formatted(name, type, operatorSchema, value);
@@ -107,6 +112,9 @@ final class GeneratedColumns {
     private final TextTuple tuple;
     private final Map<Integer, Column> columns = new HashMap<>();
     private final SortedSet<Integer> inputNumbers = new TreeSet<>();
+    /** The outputs whose expressions {@link ImplicitOperators} has rewritten. */
+    private final Set<Integer> qualifiedNumbers = new HashSet<>();
+
     private final Set<Integer> lookupXids = new HashSet<>();
     private final EvaluationChecker checker = new EvaluationChecker();
     private boolean readsOutputs;
@@ -269,7 +277,12 @@ final class GeneratedColumns {
             if (getColumn(output.number()).isRead
                     && (!isTableLocked
                             || EvaluationChecker.hasExhaustiveVariants(connection, table.oid(), output.number()))
-                    && checker.hasRepeatableFunctions(connection, table.oid(), output.number(), xid)) {
+                    && checker.hasRepeatableFunctions(
+                            connection,
+                            table.oid(),
+                            output.number(),
+                            xid,
+                            qualifiedNumbers.contains(output.number()))) {
                 numbers.add(output.number());
             }
         }
@@ -336,6 +349,7 @@ final class GeneratedColumns {
                         table.oid(),
                         table.listRelationOids())
                 .forEach(entry -> columns.put(entry.getKey(), entry.getValue()));
+        qualifiedNumbers.clear();
         for (PublishedColumn output : outputs) {
             Column column = getColumn(output.number());
             inputNumbers.addAll(column.inputNumbers);
@@ -346,6 +360,17 @@ final class GeneratedColumns {
                         SqlState.INVALID_TABLE_DEFINITION,
                         "generated column \"%s\" does not have one expression over published columns in all its partitions or children; give it one, or drop the mirrored column"
                                 .formatted(output.name()));
+            }
+        }
+        for (PublishedColumn output : outputs) {
+            Column column = getColumn(output.number());
+            String qualified = column.isRead
+                    ? ImplicitOperators.qualifyOperators(
+                            connection, table.oid(), output.number(), column.expressions.getFirst())
+                    : null;
+            if (qualified != null) {
+                columns.put(output.number(), column.withExpression(qualified));
+                qualifiedNumbers.add(output.number());
             }
         }
     }

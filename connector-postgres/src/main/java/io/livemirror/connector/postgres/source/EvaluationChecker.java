@@ -98,8 +98,8 @@ public final class EvaluationChecker {
 
     /**
      * Tests for a name that a writer's search path can resolve to a user's object, while the connector's raises no error: an
-     * overloaded one, or any under an exception handler. The deparsed expression cannot qualify the operator of CASE, NULLIF,
-     * IS DISTINCT FROM or a row comparison. Trying another path would run the code of other roles.
+     * overloaded one, or any under an exception handler. The deparsed expression cannot qualify the operator of a row comparison,
+     * nor those that {@link ImplicitOperators} leaves. Trying another path would run the code of other roles.
      * It also tests for an instant without an explicit time zone, on which the variants can agree by chance.
      */
     private static final String WRITER_DEPENDENCE_QUERY = FUNCTION_TEXTS + """
@@ -114,7 +114,8 @@ public final class EvaluationChecker {
             OR EXISTS (SELECT FROM interpreted WHERE uses_time_zone)
             OR EXISTS (
                 SELECT FROM pg_attrdef WHERE adrelid = ?::int4::oid AND adnum = ?
-                  AND adbin::text ~ '(DISTINCT|NULLIF)EXPR :opno \\d{5}|OPEXPR :opno \\d{5}[^}]*CASETESTEXPR|:opnos \\(o[ \\d]* \\d{5}')
+                  AND (adbin::text ~ ':opnos \\(o[ \\d]* \\d{5}'
+                       OR (NOT ?::bool AND adbin::text ~ '(DISTINCT|NULLIF)EXPR :opno \\d{5}|OPEXPR :opno \\d{5}[^}]*CASETESTEXPR')))
             OR EXISTS (
                 SELECT FROM interpreted, pg_operator o
                 WHERE uses_path AND o.oid >= 16384
@@ -134,22 +135,24 @@ public final class EvaluationChecker {
             .map(catalog -> CatalogVersion.formatChecksum(catalog + " WHERE oid >= 16384"))
             .collect(Collectors.joining(", ", "SELECT ROW(", ")::text"));
 
-    /** By table OID and {@code attnum}, the results of {@link #WRITER_DEPENDENCE_QUERY} under {@link #objectsChecksum}. */
-    private final Map<List<Integer>, Boolean> writerDependences = new HashMap<>();
+    /** By its parameters, the results of {@link #WRITER_DEPENDENCE_QUERY} under {@link #objectsChecksum}. */
+    private final Map<List<Object>, Boolean> writerDependences = new HashMap<>();
 
     private String objectsChecksum = "";
 
-    private boolean dependsOnWriter(SourceConnection connection, int tableOid, int columnNumber) throws SQLException {
+    private boolean dependsOnWriter(
+            SourceConnection connection, int tableOid, int columnNumber, boolean hasQualifiedOperators)
+            throws SQLException {
         String checksum = connection.queryText(OBJECTS_CHECKSUM_QUERY);
         if (!checksum.equals(objectsChecksum)) {
             objectsChecksum = checksum;
             writerDependences.clear();
         }
-        List<Integer> key = List.of(tableOid, columnNumber);
+        List<Object> key = List.of(tableOid, columnNumber, hasQualifiedOperators);
         Boolean isDependent = writerDependences.get(key);
         if (isDependent == null) {
-            isDependent = Boolean.parseBoolean(
-                    connection.queryText(WRITER_DEPENDENCE_QUERY, tableOid, columnNumber, tableOid, columnNumber));
+            isDependent = Boolean.parseBoolean(connection.queryText(
+                    WRITER_DEPENDENCE_QUERY, tableOid, columnNumber, tableOid, columnNumber, hasQualifiedOperators));
             writerDependences.put(key, isDependent);
         }
         return isDependent;
@@ -162,7 +165,8 @@ public final class EvaluationChecker {
     }
 
     /** Returns whether the column's functions are older than transaction {@code xid}, and use no state of a session, such as its search path. */
-    public boolean hasRepeatableFunctions(SourceConnection connection, int tableOid, int columnNumber, int xid)
+    public boolean hasRepeatableFunctions(
+            SourceConnection connection, int tableOid, int columnNumber, int xid, boolean hasQualifiedOperators)
             throws SQLException {
         return Boolean.parseBoolean(connection.queryText(
                         FUNCTIONS_QUERY,
@@ -171,7 +175,7 @@ public final class EvaluationChecker {
                         Integer.toUnsignedString(xid),
                         SESSION_STATE_PATTERN,
                         SESSION_STATE_PATTERN))
-                && !dependsOnWriter(connection, tableOid, columnNumber);
+                && !dependsOnWriter(connection, tableOid, columnNumber, hasQualifiedOperators);
     }
 
     /** Returns whether {@code query} has the same rows under other settings, in the open REPEATABLE READ transaction. */
