@@ -15,6 +15,9 @@ final class IdleWatermark implements HeartbeatEmitter.IdleStream {
     /** Only a written heartbeat advances the slot. While it retains more WAL than this, any new WAL needs one. */
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
+    /** The WAL can be another source's heartbeat, so the two would keep answering each other without this interval. */
+    private static final long MIN_ADVANCE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private record IdleTime(StreamState state, long micros, boolean hasSameSnapshot) {}
 
     private final FollowedTables tables;
@@ -26,6 +29,7 @@ final class IdleWatermark implements HeartbeatEmitter.IdleStream {
     private long heartbeatLsn = -1;
 
     private long heartbeatRevision;
+    private long heartbeatNanos;
 
     IdleWatermark(FollowedTables tables, SchemaWatcher watcher, ReplicationStream stream) {
         this.stream = stream;
@@ -35,6 +39,7 @@ final class IdleWatermark implements HeartbeatEmitter.IdleStream {
 
     void recordHeartbeat(long lsn) {
         heartbeatLsn = lsn;
+        heartbeatNanos = System.nanoTime();
         heartbeatRevision = tables.getRevision();
     }
 
@@ -46,7 +51,9 @@ final class IdleWatermark implements HeartbeatEmitter.IdleStream {
         }
         try {
             String snapshotText = watcher.findSettledSnapshot();
-            boolean mustAdvance = tables.awaitsOffset() || watcher.getRetainedBytes() > MAX_RETAINED_BYTES;
+            boolean mustAdvance = tables.awaitsOffset()
+                    || (watcher.getRetainedBytes() > MAX_RETAINED_BYTES
+                            && System.nanoTime() - heartbeatNanos > MIN_ADVANCE_INTERVAL_NANOS);
             return snapshotText != null
                             && tables.log.getPosition().offset() == heartbeatLsn
                             && tables.getRevision() == heartbeatRevision
