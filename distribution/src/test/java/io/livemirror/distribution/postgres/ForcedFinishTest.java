@@ -220,11 +220,31 @@ class ForcedFinishTest {
                     .containsExactly("relation"));
             cluster.execute("ALTER SOURCE %s FINISH FORCE".formatted(shard.name()));
         }
-        assertThat(cluster.queryRows("TABLE item ORDER BY 1")).containsExactly("1|10", "11|10");
+        assertThat(cluster.queryRows("SELECT id, amount FROM item ORDER BY 1")).containsExactly("1|10", "11|10");
+    }
+
+    @Test
+    void streamThatEndsInAReceivedBackfillKeepsTheValues() throws Exception {
+        signalSender("CONT");
+        shard.execute(
+                "CREATE TABLE old_item (id int PRIMARY KEY, digit_count int GENERATED ALWAYS AS (length(factorial(id)::text)) VIRTUAL)");
+        waitUntil(() -> cluster.execute(shard.formatBarrier() + "; TABLE old_item"));
+        // The evaluation of the last rows keeps the connector in this transaction.
+        shard.execute("""
+                ALTER TABLE item ADD total bigint; UPDATE item SET total = amount; ALTER TABLE item DROP amount;
+                ALTER TABLE item RENAME total TO amount; INSERT INTO old_item SELECT generate_series(30000, 31000)""");
+        String evaluations = "FROM pg_stat_activity WHERE state = 'active' AND query ~ '^COPY .*factorial'";
+        waitUntil(() -> assertThat(shard.queryRows("SELECT pid " + evaluations)).isNotEmpty());
+        try {
+            cluster.execute("ALTER SOURCE %s FINISH FORCE".formatted(shard.name()));
+        } finally {
+            shard.execute("SELECT pg_terminate_backend(pid) " + evaluations);
+        }
+        assertThat(cluster.queryRows("SELECT id, amount FROM item ORDER BY 1")).containsExactly("1|10", "11|10");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ALTER TABLE item DROP amount", "DROP TABLE item"})
+    @ValueSource(strings = {"ALTER TABLE item DROP amount, DROP note", "DROP TABLE item"})
     void tableThatSkipsChangesDuringABacklogKeepsItsValuesUntilItIsAccepted(String ddl) throws Exception {
         runInOneReading(
                 "ALTER TABLE item ADD note text; INSERT INTO item VALUES (2, 20, NULL)",

@@ -23,6 +23,9 @@ class TableStructureTest extends TwoShardTestBase {
             INSERT INTO event SELECT date '2027-01-01' + i % 3, i, i FROM generate_series(1, 300) i;""";
     private static final String CREATE_PARTITION =
             "CREATE TABLE event_4 PARTITION OF event FOR VALUES FROM ('2027-01-04') TO ('2027-01-05')";
+    private static final String CREATE_UNATTACHED = "CREATE TABLE event_4 (LIKE event INCLUDING ALL); ";
+    private static final String ATTACH_PARTITION =
+            "ALTER TABLE event ATTACH PARTITION event_4 FOR VALUES FROM ('2027-01-04') TO ('2027-01-05')";
     private static final String INSERT_EVENT = "INSERT INTO event VALUES ('2027-01-04', 1, 'new')";
 
     @ParameterizedTest
@@ -45,6 +48,50 @@ class TableStructureTest extends TwoShardTestBase {
             }
         });
         assertThat(cluster.queryRows(TABLE_NAMES_QUERY)).containsExactly("event");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void insertsRightAfterAnAttachNeedNoLoad(boolean isViaRoot) throws Exception {
+        mirrorEvents(isViaRoot);
+        runWithoutLoads(() -> {
+            executeInOneReading(
+                    CREATE_UNATTACHED + ATTACH_PARTITION + "; " + INSERT_EVENT,
+                    "INSERT INTO event_4 VALUES ('2027-01-04', 2, 'é'), ('2027-01-04', 3, '')");
+            assertAllEqualNow("TABLE event");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void partitionWithRowsThatTheStreamLacksIsLoaded(boolean isViaRoot) throws Exception {
+        mirrorEvents(isViaRoot);
+        String insertUnsent =
+                "ALTER TABLE event_4 SET UNLOGGED; INSERT INTO event_4 VALUES ('2027-01-04', 9, 'old'); ALTER TABLE event_4 SET LOGGED; ";
+        for (String script : List.of(
+                insertUnsent + ATTACH_PARTITION + "; " + INSERT_EVENT,
+                insertUnsent + ATTACH_PARTITION + "; UPDATE event SET id = 10 WHERE code = 'old'",
+                ATTACH_PARTITION + "; " + INSERT_EVENT
+                        + "; ALTER TABLE event DETACH PARTITION event_4; ALTER TABLE event_4 SET UNLOGGED; UPDATE event_4 SET code = 'other'"
+                        + "; ALTER TABLE event_4 SET LOGGED; " + ATTACH_PARTITION)) {
+            executeInOneReading(CREATE_UNATTACHED + script);
+            assertAllEqualAfterLoad("TABLE event");
+            executeOnShards("DROP TABLE event_4");
+            assertAllEqualAfterLoad("TABLE event");
+        }
+    }
+
+    /** Runs {@code scripts} on each shard while its connector cannot read the catalog. */
+    private void executeInOneReading(String... scripts) throws Exception {
+        for (Shard source : shards) {
+            try (Connection writer = source.connect();
+                    Connection readingBlocker = source.connect()) {
+                Sql.execute(readingBlocker, "BEGIN; LOCK pg_ts_config");
+                for (String script : scripts) {
+                    Sql.execute(writer, script);
+                }
+            }
+        }
     }
 
     @ParameterizedTest

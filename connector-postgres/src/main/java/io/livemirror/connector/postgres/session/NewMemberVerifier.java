@@ -89,8 +89,9 @@ record NewMemberVerifier(FollowedTables tables, SourceConnection connection, Mes
                     return null;
                 }
                 TextTuple.readChange(type, message, tuple, tuple);
-                digests.add(MemberRows.computeDigest(
-                        IntStream.range(0, columnCount).mapToObj(tuple::findText).toList()));
+                digests.add(MemberRows.computeDigest(IntStream.range(0, columnCount)
+                        .mapToObj(tuple::findText)
+                        .toList()));
             }
         }
         return digests.stream().sorted().toList();

@@ -304,7 +304,7 @@ final class SchemaWatcher {
         }
         boolean discardsValues = tables.mayDiscardValues(next.publication, relation.oid);
         Map<Integer, PublishedTable> intermediateTables =
-                discardsValues ? relation.deriveIntermediateTables(tables, next.publication) : Map.of();
+                discardsValues ? relation.deriveIntermediateTables(tables, next.publication, messages) : Map.of();
         if ((!discardsValues || !intermediateTables.isEmpty())
                 && tryApplyPart(next, tables.getMappings(), intermediateTables, false)
                 && canPrecede(relation, condition, next)) {

@@ -136,19 +136,30 @@ final class StreamedRelation {
     }
 
     /** Returns, by OID, the definitions that the message shows for the relation's tables; see {@link IntermediateDefinition}. */
-    Map<Integer, PublishedTable> deriveIntermediateTables(FollowedTables tables, Publication later) {
+    Map<Integer, PublishedTable> deriveIntermediateTables(
+            FollowedTables tables, Publication later, MessageQueue messages) throws SQLException {
         Map<Integer, PublishedTable> tablesByOid = new HashMap<>();
         for (FollowedTable table : tables.findTables(oid)) {
             PublishedTable known = table.getMapping().source();
             PublishedTable current = AffectedTables.mapTablesByOid(later).get(known.oid());
             PublishedTable intermediate =
                     current == null ? null : IntermediateDefinition.deriveTable(known, current, shape);
-            if (intermediate == null) {
+            if (intermediate == null || changesShapeBeforeCommit(known, messages)) {
                 return Map.of();
             }
             tablesByOid.put(known.oid(), intermediate);
         }
         return tablesByOid;
+    }
+
+    /** Such a transaction needs the later definition before it is saved, and a second step inside it could not fill a column. */
+    private boolean changesShapeBeforeCommit(PublishedTable table, MessageQueue messages) throws SQLException {
+        messages.prefetchCommit();
+        return messages.copyUnappliedMessages().stream()
+                .takeWhile(message -> message.get(message.position()) != 'C')
+                .filter(message -> message.get() == 'R')
+                .map(StreamedRelation::new)
+                .anyMatch(relation -> table.hasRelation(relation.oid) && !relation.shape.equals(shape));
     }
 
     private static boolean hasSameMembers(PublishedTable first, PublishedTable second) {

@@ -26,15 +26,14 @@ public record MemberRows(XidSnapshot snapshot, long lsn, long micros, List<Strin
 
     private static final byte NULL_VALUE = (byte) 0xFF;
 
-    /** Unlike a cast, {@code concat} uses the type's output function, as the stream does. */
-    private static final String VALUE_BYTES =
-            "CASE num_nulls(%1$s) WHEN 0 THEN convert_to(concat(%1$s), 'UTF8') || '\\x00'::bytea ELSE '\\xff'::bytea END";
-
     /** Returns null if the relations {@code oids} are large, locked, altered again or not readable. */
     public static @Nullable MemberRows readRows(SourceConnection connection, List<Long> oids, List<String> columnNames)
             throws SQLException {
+        // Unlike a cast, concat uses the type's output function, as the stream does.
         String rowBytes = columnNames.stream()
-                .map(name -> VALUE_BYTES.formatted(SourceConnection.quoteName(name)))
+                .map(name ->
+                        "CASE num_nulls(%1$s) WHEN 0 THEN convert_to(concat(%1$s), 'UTF8') || '\\x00'::bytea ELSE '\\xff'::bytea END"
+                                .formatted(SourceConnection.quoteName(name)))
                 .collect(Collectors.joining(" || "));
         try {
             connection.execute("BEGIN READ ONLY; SET LOCAL statement_timeout = '2s'; "

@@ -415,6 +415,12 @@ public final class FollowedTables {
     /** The catalog must not lose values to {@code publication} while the log can still lose the transactions before that DDL. */
     public void saveChangesBefore(PublishedTables publication) {
         if (mayDiscardValues(publication)) {
+            // Once a part of the open transaction is emitted, exposeChanges can no longer do this.
+            if (log.isInTransaction()
+                    && committedMicros > heartbeatMicros
+                    && log.advanceWatermarkInTransaction(committedMicros)) {
+                heartbeatMicros = committedMicros;
+            }
             log.flushAndWait();
         }
     }
