@@ -14,11 +14,18 @@ record TableLookup(SourceConnection connection) implements UnpublishedTableRecor
     @Override
     public Set<String> readUnpublishedNames(List<PublishedTable> publishedTables, Set<String> names)
             throws SQLException {
-        return UnpublishedTables.readNames(connection, publishedTables, names);
+        if (names.isEmpty()) {
+            return Set.of();
+        }
+        synchronized (connection) {
+            return UnpublishedTables.readNames(connection, publishedTables, names);
+        }
     }
 
     @Override
     public long readClockMicros() throws SQLException {
-        return HeartbeatEmitter.readClockMicros(connection);
+        synchronized (connection) {
+            return HeartbeatEmitter.readClockMicros(connection);
+        }
     }
 }
