@@ -47,7 +47,18 @@ whoever has read it. The log first saves the transactions before it.
 A definition with both the added and the dropped columns was not built: it has no form for a dropped table, a reused name or a dropped generated column. A spool of the whole backlog would only move the
 loss to its replay. One transaction of the log up to the reading would save nothing during the backlog.
 
-**Left.** The drop stays if the server is lost in the milliseconds between the receipt of its commit and the save of the transactions before it, or if a session ends between its update of the catalog and the
+**Fifth fix.** The drop stayed if the server was lost between the receipt of its commit and the save of the transactions before it. A reading of the code took that for milliseconds, but it lasts as long as
+the prefetched messages take. `forced_finish_loses_received_backfill.py` prolongs it with a slow virtual column: after `ADD`, `UPDATE`, `DROP` and `RENAME`, the mirror had NULL in place of the saved value.
+
+- If a Relation message has as many columns as the table has had since the last reading, its positions identify them. `IntermediateDefinition` builds the table with both the added and the dropped columns from it.
+  The backfill is saved under that definition, and the drop waits like any other. This also spares such a backfill of over 4 MiB its reload.
+- A drop that an open transaction needs now waits for the save of the earlier transactions too.
+
+A plain flush there made `ShardMigrationTest.columnIsReplacedWithoutALoadInTheMiddleOfATransaction` reload: once a fragment is emitted, the earlier transactions cannot be made visible for a `ColumnFill`. The watermark now advances first.
+
+**Open** (`--case write_after_drop`). The window remains if the backfill's own transaction writes to the table after the drop. That change needs the final definition, and the catalog must have it before the log can save the transaction.
+With the intermediate definition as a first step, the case still lost the value, so that step is left out. A reload would expose all rows to the same loss of the server. By reading, the window also remains if the table has a computed or
+unpublished column or an inheritance child, or if the same reading changes its enums, its partitions or the name of an old column. The drop also stays if a session ends between its update of the catalog and the
 write of its state. A table with unsaved DDL is reloaded after a promotion or a restart of the server.
 
 **Tests.** `ForcedFinishTest`, the `forcedFinish` and `newSession` methods of `OnlineChangeSnapshotTest`, and `SourceFailureTest.forcedFinishAfterAPromotionKeepsWhatLaterDdlDrops`. Tests that lock a catalog now turn autovacuum off: one hung

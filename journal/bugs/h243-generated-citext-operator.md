@@ -9,11 +9,11 @@ therefore resolved to the operator of text under the connector's search path.
 
 **Test.** `DdlPositionTest.deletedRowHasNoValueOfAnotherSearchPath`. **Cost.** The snapshots before a superseded row of such a table are refused.
 
-**Open: a hot row refuses every query.** The first four cases of the script pass if their writer pauses once: two of them got 10 and 24 answers in 10 s. `--case continuous_updates` got none in two runs.
-Both parts were tried by hand on PostgreSQL 18.
+**Second fix.** A hot row then refused every query: `--case continuous_updates` got no answer in two runs. `ImplicitOperators` now rewrites `CASE x WHEN`, `NULLIF` and `IS DISTINCT FROM` as comparisons with
+`OPERATOR(schema.=)` and the exact operand type, which it takes from the stored expression. It requires that all of them use one operator, and that it has rewritten as many as that expression has.
+`DdlPositionTest.implicitOperatorOfAnExtensionRefusesNoSnapshot` compares each snapshot with the source.
 
-- A function's body has no fix. Two writers with different search paths inserted `Delivered`, and `is_final(status)` stored true for one and false for the other. The stream has neither the value nor the path.
-- `NULLIF` gave the stored value once the search path had the operator's schema, and the wrong one without. That was not built: the expression's other names would then resolve
-  in that schema too, so its owner could run code as the mirror's role.
+**Rejected.** Adding the operator's schema to the search path gave the stored value on PostgreSQL 18. But the expression's other names would resolve there too, so the schema's owner could run code as the mirror's role.
 
-`publish_generated_columns = stored` avoids both.
+**Open.** A function's body that depends on the search path or the time zone has no fix (`--case function_body`). Two writers with different search paths inserted `Delivered`, and `is_final(status)` stored true for one and false for the other.
+The stream has neither the value nor the path. A row comparison, and such comparisons of several types in one expression, are not rewritten. `publish_generated_columns = stored` avoids all of these.

@@ -13,3 +13,5 @@ Each such transaction writes the state. So above 128 of them per chunk or 16,384
 **Tests.** `InterruptedLoadTest.loadEndsWhileRowsWithLargeValuesMoveIntoItsSavedChunks` and `loadResumesWhileTheKeysOfRowsWithLargeValuesChange`.
 
 **Cost.** One write to the object store per such transaction, while the stream waits.
+
+**Open.** Above those limits the load restarts after each interruption: `interrupted_load_never_ends.py --case changing_keys`. No fix was tried. Without the limits, the stream would wait for the object store in each such transaction.

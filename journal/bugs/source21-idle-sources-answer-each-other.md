@@ -16,4 +16,6 @@ A heartbeat without a transaction is no option, since only a commit with an id f
 
 **Tests.** `SourceFailureTest.twoIdleSourcesOfOneServerStopWritingHeartbeats` and `idleSourcesDoNotAnswerTheTransactionalHeartbeatsOfTheOldestVersion`.
 
-**Cost.** An idle slot retains up to 1 MiB more. Two sources still answer each other while both slots retain more.
+**Cost.** An idle slot retains up to 1 MiB more.
+
+**Second fix.** While both slots retained more, as behind an open transaction, each still answered the other at once (`--case retained_wal`). Such a slot now asks for a heartbeat at most every 5 s, so it releases its WAL up to 5 s later.

@@ -13,8 +13,3 @@ and M3's script failed so on a busy machine. Now the copy writes WAL itself whil
 With `synchronized_standby_slots`, all are written: a former primary then cannot send them, and so does not look fresh.
 
 At a round trip of 12 ms on a busy machine, the partitioned table's median lag was 38 and 42 ms, and the control's 41 ms. It had been 50 ms.
-
-## Open: an insert into a new partition (M2)
-
-The connector must prove that the partition had no row before its `ATTACH`. Comparing `xmin` with the `ATTACH`'s transaction id is unsound: that id is assigned before its lock is granted, so an earlier
-commit can have a later id. Copying only that partition would repeat the streamed changes, which do not name their partition under `publish_via_partition_root`.
