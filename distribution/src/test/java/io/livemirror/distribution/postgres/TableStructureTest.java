@@ -81,6 +81,16 @@ class TableStructureTest extends TwoShardTestBase {
         }
     }
 
+    @Test
+    void rowOfADetachedPartitionIsNotMirroredBeforeADeferredReading() throws Exception {
+        mirrorShards(
+                CREATE_EVENTS
+                        + "ALTER PUBLICATION mirror SET (publish_via_partition_root = false); CREATE TABLE other (id int PRIMARY KEY, note text)");
+        executeOnShards(
+                "ALTER TABLE event DETACH PARTITION event_3; INSERT INTO event_3 VALUES ('2027-01-04', 1, 'new'); ALTER TABLE other DROP note");
+        assertAllEqualAfterLoad("TABLE event");
+    }
+
     /** Runs {@code scripts} on each shard while its connector cannot read the catalog. */
     private void executeInOneReading(String... scripts) throws Exception {
         for (Shard source : shards) {

@@ -96,8 +96,9 @@ final class StreamedRelation {
         Map<Integer, PublishedTable> knownTables = tables.getSourceTablesByOid();
         for (PublishedTable table : later.tables()) {
             PublishedTable known = knownTables.get(table.oid());
-            // The load of a new table has its changes so far.
-            if (table.hasRelation(oid)
+            // The load of a new table has its changes so far. A former member's rows can lie outside the bound that
+            // purges them.
+            if ((table.hasRelation(oid) || (known != null && known.hasRelation(oid)))
                     && (known == null
                             ? table.isParent()
                             : (known.isParent() || table.isParent()) && !hasSameMembers(known, table))) {
