@@ -14,4 +14,16 @@ By reading, `DroppedMemberFinder` adds a round trip to each heartbeat. Its queri
 | 0.5.0 | Plain | 44 ms | 133 |
 | 0.3.0 | Partitioned | 23 ms | 1 |
 
-By reading, the difference is the reading of the catalog that [must follow each batch's transactions](b5-ddl-position.md), and the wait for the previous one. Overlapping those readings was not tried.
+By reading, the difference is the reading of the catalog that [must follow each batch's transactions](b5-ddl-position.md), and the wait for the previous one.
+
+**Tried.** The commit "Read a distant server's catalog while its heartbeat is in transit" has another thread send the reading 1 ms after each heartbeat's statement. The stream uses it if it follows the heartbeat and includes each streamed transaction.
+On three cores of a busy machine:
+
+| Version | Lag | Refusals |
+| --- | --- | --- |
+| Without it | 42 and 46 ms | 94 and 125 |
+| First version, in which each batch waited for the connection behind the next reading | 120 and 71 ms | 192 and 183 |
+| Without that wait | 39 and 40 ms | 84 and 76; under 50 in a third run |
+
+The server's log showed that the stream still read again after some heartbeats. That reading delays the next one on the same connection, as does the periodic poll. The gain did not reach the script's limit, and the change touches
+the rule that orders DDL, so it was reverted. Overlapping heartbeats, which are 20 ms apart at this round trip, were not tried.

@@ -65,11 +65,6 @@ final class IdleWatermark implements HeartbeatEmitter.IdleStream {
     }
 
     @Override
-    public void announceHeartbeat(long roundTripNanos) {
-        watcher.prefetcher.requestReading(roundTripNanos);
-    }
-
-    @Override
     public void recordIdleTime(StreamState state, long micros, boolean hasSameSnapshot) {
         idleTimes.offer(new IdleTime(state, micros, hasSameSnapshot));
     }

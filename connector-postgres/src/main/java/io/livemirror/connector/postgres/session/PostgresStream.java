@@ -60,7 +60,6 @@ final class PostgresStream implements LoadingStream {
                 context.source().formatThreadName("idle"),
                 () -> applier.idleWatermark.advanceWatermarks(
                         scope, () -> stream.confirmNewPosition(getConfirmableLsn(0))));
-        scope.startThread(context.source().formatThreadName("prefetch"), watcher::prefetchReadings);
         applier.applyStream();
     }
 

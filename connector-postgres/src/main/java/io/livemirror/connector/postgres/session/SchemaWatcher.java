@@ -57,8 +57,6 @@ final class SchemaWatcher {
     private static final int MAX_DEFERRED_READING_COUNT = 16;
     private static final int MAX_UNPUBLISHED_READING_COUNT = 8;
 
-    final ReadingPrefetcher prefetcher = new ReadingPrefetcher();
-
     private final PostgresContext context;
     private final FollowedTables tables;
     private final SessionScope scope;
@@ -82,7 +80,7 @@ final class SchemaWatcher {
 
     private long readCount;
     private long appliedCatalogVersion;
-    private volatile @Nullable Reading latest;
+    private @Nullable Reading latest;
     private @Nullable Reading applied;
 
     /**
@@ -450,8 +448,10 @@ final class SchemaWatcher {
             if (!tables.isGuardedAgainst(publication)) {
                 tables.guardTables(publication, measureMembers(publication));
             }
-            unpublishedTables.recordTables(
-                    publication.tables(), publication.version().snapshotText());
+            synchronized (connection) {
+                unpublishedTables.recordTables(
+                        publication.tables(), publication.version().snapshotText());
+            }
             while (!detections.isEmpty()) {
                 TransientMemberDetector.Detection detection = detections.remove();
                 tables.guardParents(detection.parentOids(), detection.untilMicros());
@@ -488,35 +488,8 @@ final class SchemaWatcher {
                 && !deferredReadings.getFirst().followsBoundary(boundaryLsn, boundaryMicros)) {
             applyReading(deferredReadings.getFirst(), false);
         }
-        if (isCheckDue && deferredReadings.isEmpty()) {
-            adoptLatestReading();
-        }
         followReading(deferredReadings.isEmpty() ? checkCatalog(0) : deferredReadings.getLast(), false);
         streamMessages = null;
-    }
-
-    /** Runs until the session ends; see {@link ReadingPrefetcher}. */
-    void prefetchReadings() throws Exception {
-        prefetcher.prefetchReadings(scope, this::readPublication);
-    }
-
-    /** Spares the due check if another thread's reading follows the heartbeat, and has each streamed transaction. */
-    private void adoptLatestReading() {
-        prefetcher.recordUse();
-        Reading reading = latest;
-        if (reading == null || !reading.followsBoundary(boundaryLsn, boundaryMicros)) {
-            // This waits for a reading that is in progress.
-            synchronized (connection) {
-                reading = latest;
-            }
-        }
-        if (reading != null
-                && reading.followsBoundary(boundaryLsn, boundaryMicros)
-                && uncheckedXids.stream().allMatch(reading::includesTransaction)) {
-            uncheckedXids.clear();
-            checked = reading;
-            isCheckDue = false;
-        }
     }
 
     /** Follows any change to the mirrored tables or to the mappings. The caller holds the lock. */
@@ -607,10 +580,9 @@ final class SchemaWatcher {
     private Reading readPublication() throws SQLException {
         synchronized (connection) {
             memberDetector.prefetchQueries(connection);
-            Reading reading = new Reading(++readCount, reader.readPublication(), false);
-            detections.addAll(memberDetector.detectMembers(connection, reading.publication));
-            latest = reading;
-            return reading;
+            latest = new Reading(++readCount, reader.readPublication(), false);
+            detections.addAll(memberDetector.detectMembers(connection, latest.publication));
+            return latest;
         }
     }
 

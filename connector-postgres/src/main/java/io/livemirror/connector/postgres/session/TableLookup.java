@@ -14,18 +14,11 @@ record TableLookup(SourceConnection connection) implements UnpublishedTableRecor
     @Override
     public Set<String> readUnpublishedNames(List<PublishedTable> publishedTables, Set<String> names)
             throws SQLException {
-        if (names.isEmpty()) {
-            return Set.of();
-        }
-        synchronized (connection) {
-            return UnpublishedTables.readNames(connection, publishedTables, names);
-        }
+        return UnpublishedTables.readNames(connection, publishedTables, names);
     }
 
     @Override
     public long readClockMicros() throws SQLException {
-        synchronized (connection) {
-            return HeartbeatEmitter.readClockMicros(connection);
-        }
+        return HeartbeatEmitter.readClockMicros(connection);
     }
 }

@@ -30,9 +30,6 @@ public final class HeartbeatEmitter {
         @Nullable
         StreamState findState();
 
-        /** Records that the statement of a heartbeat is about to be sent. {@code roundTripNanos} is the shortest one's duration. */
-        void announceHeartbeat(long roundTripNanos);
-
         /** Records that the server's WAL still ended as in {@code state} at its time {@code micros}. Another snapshot can have DDL. */
         void recordIdleTime(StreamState state, long micros, boolean hasSameSnapshot);
     }
@@ -40,7 +37,6 @@ public final class HeartbeatEmitter {
     private final SourceConnection connection;
     private final ServerClock clock;
     private final long intervalNanos;
-    private long roundTripNanos = Long.MAX_VALUE;
 
     public HeartbeatEmitter(SourceConnection connection, ReplicationSlot slot, long intervalNanos, ServerClock clock)
             throws SQLException {
@@ -78,9 +74,7 @@ public final class HeartbeatEmitter {
                         row -> new Sample(
                                 Long.parseLong(row.getString(1)), row.getString(2) != null, row.getBoolean(3)))
                 .getFirst();
-        long receivedMicros = System.nanoTime() / 1000;
-        clock.addSample(sentMicros, sample.micros, receivedMicros);
-        roundTripNanos = Math.min(roundTripNanos, (receivedMicros - sentMicros) * 1000);
+        clock.addSample(sentMicros, sample.micros, System.nanoTime() / 1000);
         return sample;
     }
 
@@ -103,7 +97,6 @@ public final class HeartbeatEmitter {
     public void emitHeartbeats(long durationNanos, IdleStream stream) throws SQLException {
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < durationNanos; ) {
             StreamState state = stream.findState();
-            stream.announceHeartbeat(roundTripNanos);
             Sample sample = sampleClock(
                     state == null
                             ? "EXECUTE heartbeat ('0/0', '')"
