@@ -77,7 +77,7 @@ def main() -> tuple[bool, str]:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--round-count", type=int, default=8)
     parser.add_argument("--control", action="store_true", help="do not pause the WAL sender")
-    parser.add_argument("--postgres-version", choices=("15", "18"), default="18")
+    parser.add_argument("--postgres-version", type=int, choices=(15, 18), default=18)
     arguments = parser.parse_args()
     generator = random.Random(arguments.seed)
     tables = [Table(f"t{index}", generator) for index in range(TABLE_COUNT)]
