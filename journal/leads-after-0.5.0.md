@@ -22,3 +22,5 @@ None has a script. "Read" means that the case comes from reading the code, and "
 | Operations | The manual has no procedure for changing the certificate authority. Two rolling restarts with both authorities in `ca.crt` work. | Seen |
 | Queries | On busy cores, an outer join whose condition has an uncorrelated subquery with a side effect exceeded 10 s on 300,000 rows, and 40 concurrent `CREATE SNAPSHOT` exceeded 15 s. | Seen |
 | Sources | With `simulation.logPressure`, seed 121 fails: in a cluster of two nodes, a new source saves nothing while one of them cannot reach the object store. | Simulated |
+| Kafka | After a cut-over of gh-ost and a new snapshot, the table had lost its grant. `CHANGE secret s2; CHANGE pub secret`, with `secret` excluded, also dropped `pub`. After an unread rename, `SELECT *` had another order than MySQL. A `MODIFY` that spelled a column in another case stopped Debezium. | Seen |
+| Rights | A parent's failure for an excluded column is forgotten if it leaves the publication meanwhile. After a lost log, MySQL's `CREATE_TIME` hides a rebuild within the same second. | Read |
