@@ -80,7 +80,10 @@ def check_mysql_exchange(case: Case) -> Outcome:
     case.start_mirroring()
     case.cluster.execute(f"CREATE ROLE {case.name}_reader", f"GRANT SELECT (address) ON {case.name} TO {case.name}_reader")
     if case.has_trigger:
-        case.execute_sql(format_exchange(case), f"INSERT INTO {case.name} ({case.name}_id) VALUES (2)")
+        case.execute_sql(format_exchange(case))
+        # Debezium's task fails at the INSERT, and the source applies a statement only with a later transaction.
+        case.wait_for_watermark(get_micros() + 1_000_000)
+        case.execute_sql(f"INSERT INTO {case.name} ({case.name}_id) VALUES (2)")
         case.wait_for_watermark(get_micros() + 1_000_000)
         case.cluster.execute(f"ALTER SOURCE {case.name} RELOAD")
         case.wait_for_watermark(get_micros() + 3_000_000)
