@@ -12,7 +12,10 @@ In `stress/metadata_near_its_limit.py --case outage`, 22,000 filled tables took 
 That run had no pins, cached aggregates or wide definitions.
 
 **A replica that was down.** `--case returning_replica` shows that one [stops on its return](hang14-connector-fills-a-followers-heap.md): two of the node's eight did, and it stayed unready.
-All three nodes answered at a new snapshot. No fix was run. To prevent it, the other nodes would have to stop ingest for a node that is down.
+All three nodes answered at a new snapshot. To prevent it, the other nodes would have to stop ingest for a node that is down.
+
+An attempt let restores and replay use all shares, 243 MiB instead of 165. With 5,000 tables instead of 4,000, the node then became ready, but its live heap was 282 MiB while idle,
+and a `count(DISTINCT)` of a million values failed with `53200`. It was dropped: it only moves the threshold, and risks the whole node's heap to keep a replica whose peer serves.
 
 **Cost.** A statement at the limit waits for a second collection, and footers are read more often for a minute.
 
