@@ -47,7 +47,21 @@ Every run held the rate, without an error or a wrong answer in the measurement.
 
 The last run exceeded 50 ms only in its final 50 s. Its host was contended, but the time of that contention was not recorded.
 In the first 10 s of the warm-up, the first run had two errors, and the fourth and fifth had p99 lags of 53 and 50 s, which were not examined.
-`--scenario source-down` was not run at this rate.
+
+## A silent source
+
+`bench --scenario source-down --rate 1800000 --duration 110s --memory 16g`. Every run passed, without an error or a wrong answer.
+
+| Build | Recovery, s | Lag p99, ms | Probe p99, ms | p99 of the dashboards that exclude the source, ms | CPU s per million changes | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4573d122 | 2.0 | 29.3 | 10.9 | 35 | 5.93 | 14 |
+| d31789e9 | 2.0 | 26.6 | 10.2 | 31 | 5.65 | 1 |
+| 4573d122 | 1.5 | 26.3 | 9.7 | 33 | 5.21 | 2 |
+| d31789e9 | 1.5 | 26.3 | 9.4 | 40 | 5.55 | 15 |
+| 4573d122 | 2.0 | 33.2 | 12.4 | 33 | 5.95 | 108 |
+| d31789e9 | 2.0 | 30.7 | 11.6 | 41 | 5.81 | 105 |
+
+Those dashboards were refused once in the third run, and at least twice in the last.
 
 ## Database sources
 

@@ -15,13 +15,16 @@ cores of a busy machine, which cannot settle the rows that need a high rate.
 | Crash | The heap's budgets exceed the heap. | [Partly fixed](bugs/hang15-caches-of-files-fill-the-heap.md): the caches of files now shrink. The other bounds still do not fit together. Three rounds of seed 5001 pass below. |
 | Crash | A replica that was down reserves no metadata. | [Fixed for a connector's follower](bugs/hang14-connector-fills-a-followers-heap.md). One that was down can still close on its return, while its node runs and the other replica serves. |
 | Hang | A starting node lists every catalog version. | [Fixed for S3](bugs/start-lists-every-catalog-version.md) |
-| Hang | Dashboards slow down while a source is silent. | Open. [Two scans of whole deletion chains](bugs/hang3-duplicate-key-check.md) are fixed, and probes did not slow down in the second small run of `source-down` below. A high rate was not run. |
+| Hang | Dashboards slow down while a source is silent. | [Two scans of whole deletion chains](bugs/hang3-duplicate-key-check.md) are fixed. [Three runs of `source-down`](cost-of-fixes-after-0.5.0.md#a-silent-source) at 1.8 million changes a second passed, as did three of 0.5.0. |
 | Hang | A node stays unready after a power loss, or on saturated cores (D13). | [Two causes are fixed](bugs/hang20-restarted-node-stays-unready.md). It still does while a sender stays at the cluster's capacity. |
-| Hang | A small node collapses under load; rewrites fall behind 600 cursors; a billion rows; ingest stops in a rolling restart. | Open, not run |
+| Hang | A small node collapses under load. | [Ingest recovered in four runs](bugs/suspected-hangs-under-load.md). Open for queries: in two, scans timed out from the cold start to the end. |
+| Hang | Rewrites fall behind 600 cursors. | Open. There was no backlog with about 280, which was a `2g` node's limit. |
+| Hang | A billion rows; ingest stops in a rolling restart. | Open, not run |
 | Promise | DDL on a writable table makes every connector reconcile. | It does, and the delay is bounded. With one source of 1,000 tables and 2.5 such statements a second, p99 lag was 47 and 69 ms in two runs of 8 s on three cores, against 15 and 16 ms beside inserts. |
 | Promise | Plain queries fail with `55000` or `40001` while all nodes are up. | Not reproduced in the run below, after [the earlier fix](bugs/stale-view-fails-a-query.md). A high rate was not run. |
 | Other | A node that missed 512 starts | It waits for `admin adopt-store`, as the manual says. |
-| Other | Late deletion of garbage; a corrected clock; a load as a deadlock's cause; memory above its limit | Open, not run. The promise check below stayed within 680 of 1,024 MiB. |
+| Other | Late deletion of garbage; a load as a deadlock's cause; memory above its limit | Not reproduced in one small run each, [which does not refute them](bugs/suspected-hangs-under-load.md). |
+| Other | A corrected clock | Open, not run |
 
 ## Runs
 
@@ -36,4 +39,4 @@ cores of a busy machine, which cannot settle the rows that need a high rate.
 | `log/plain_queries_beside_pauses.py`: a source is 20 s behind, and the nodes are paused 12 times for 4 s | e7b3568f | Passed: 16,818 right answers and no error |
 | `stress/random_schema_load.py --seed 5001`, which had time for rounds 0 and 1, and then its largest of the first six, with `--first-round 3 --seconds 20` | e7b3568f | Both passed, within 719 of 1,024 MiB. Round 3 needed 269 s of its 300 to catch up after its outage, at a load average of 190, with its sources finishing one by one. |
 | `bench --scenario source-down --rate 20000 --rows 500000 --sources 6 --memory 2g --duration 100s --warm-up 10s --no-pinning`, on five cores | e7b3568f | **Failed, unexplained.** The median probe took 2 s from the start to the end, also before the silence. No answer was wrong. The load average was about 130, and the log stalled 39% of the time. |
-| The same, before the fix of HANG12 | 389b6afc | Failed too, with the same start, but the median probe fell to 4 ms during the silence and stayed there. The load average fell to 62, and the log stalled 5% of the time. So a regression is not excluded. |
+| The same, before the fix of HANG12 | 389b6afc | Failed too, with the same start, but the median probe fell to 4 ms during the silence and stayed there. The load average fell to 62, and the log stalled 5% of the time. On an idle machine, [probes take as long as in 0.5.0](cost-of-fixes-after-0.5.0.md#a-silent-source). |
