@@ -190,6 +190,10 @@ SELECT id, g FROM c LEFT JOIN generate_series(1, c.x) g ON g > 2
 SELECT * FROM unnest(ARRAY[1, 2, 3], ARRAY['a']) WITH ORDINALITY -- ordered
 SELECT id, generate_series(1, x), unnest(ARRAY['a', 'b']) FROM c
 SELECT count(*), generate_series(1, 2), rank() OVER () FROM c
+SELECT jsonb_array_elements(d) ->> 'id', jsonb_array_elements(jsonb_array_elements(d) -> 'items') FROM (VALUES ('[{"id": 1, "items": [10, 11]}, {"id": 2, "items": [20]}]'::jsonb)) t(d)
+SELECT id, generate_series(1, generate_series(1, generate_series(1, 2))), unnest(ARRAY['a', 'b', 'c']), generate_series(0, unnest(ARRAY[1, 0])) FROM c
+SELECT id, generate_series(1, unnest(ARRAY[1, 2])), count(*) OVER () FROM c
+SELECT unnest(ARRAY[1, 2]), generate_series(1, unnest(ARRAY[1, 2])), count(*) FROM c GROUP BY 1, 2
 SELECT unnest(ARRAY[x, y]) AS v, count(*) FROM a GROUP BY 1
 SELECT array_agg(v * 2) FROM unnest(ARRAY[3, 1, 2]) v
 SELECT * FROM jsonb_each('{"a": 1, "b": [2]}') e, jsonb_array_elements_text('["x"]') f

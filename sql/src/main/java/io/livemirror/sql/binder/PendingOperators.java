@@ -23,9 +23,11 @@ import io.livemirror.sql.logical.OrderKey;
 import io.livemirror.sql.logical.WindowInvocation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,15 @@ final class PendingOperators {
             return (subquery == null ? LogicalNode.of(operator) : LogicalNode.of(operator, subquery))
                     .listExpressions().stream().anyMatch(ExpressionProperties::isVolatile);
         }
+    }
+
+    /** The set-returning functions of one nesting depth, and the operators that must follow them. */
+    private static final class FunctionLevel {
+        final List<TableFunction> functions = new ArrayList<>();
+        final Map<Integer, Entry> dependentEntries = new HashMap<>();
+
+        /** The result columns of both. */
+        final Set<Integer> deferredIds = new HashSet<>();
     }
 
     private final ColumnAllocator allocator;
@@ -127,10 +138,7 @@ final class PendingOperators {
                 volatileColumns.add(column);
             }
         }));
-        List<TableFunction> functions = new ArrayList<>();
-        LogicalNode rows = attachFunctions(
-                attachColumns(plan, columns.subtract(ColumnSet.of(volatileColumns)), functions), functions);
-        return attachColumns(rows, columns, functions);
+        return attachLevels(attachLevels(plan, columns.subtract(ColumnSet.of(volatileColumns))), columns);
     }
 
     /** Returns whether the operators that {@code column} needs have a volatile call, and are only subqueries and guards. */
@@ -143,20 +151,41 @@ final class PendingOperators {
                 && entries.stream().anyMatch(Entry::isVolatile);
     }
 
-    /** Defers set-returning functions to {@code functions}, because they multiply the rows that windows would see. */
-    private LogicalNode attachColumns(LogicalNode input, ColumnSet columns, List<TableFunction> functions) {
+    /** As in PostgreSQL, set-returning functions follow all windows, and those of equal nesting depth are paired, from the innermost. */
+    private LogicalNode attachLevels(LogicalNode input, ColumnSet columns) {
+        LogicalNode plan = input;
+        while (true) {
+            FunctionLevel level = new FunctionLevel();
+            plan = attachFunctions(attachColumns(plan, columns, level), level.functions);
+            if (level.dependentEntries.isEmpty()) {
+                return plan;
+            }
+            entriesByColumnId.putAll(level.dependentEntries);
+        }
+    }
+
+    /** Defers set-returning functions, and the operators that read their results, to {@code level}. */
+    private LogicalNode attachColumns(LogicalNode input, ColumnSet columns, FunctionLevel level) {
         LogicalNode plan = input;
         for (int id : columns.getIds()) {
             Entry entry = entriesByColumnId.remove(id);
             if (entry == null) {
                 continue;
             }
-            OperatorRewriter.getDefinedColumns(entry.operator)
-                    .forEach(defined -> entriesByColumnId.remove(defined.index()));
-            List<TableFunction> nestedFunctions = new ArrayList<>();
-            plan = attachFunctions(attachColumns(plan, entry.getUsedColumns(), nestedFunctions), nestedFunctions);
-            if (entry.operator instanceof TableFunction function) {
-                functions.add(function);
+            List<Integer> resultIds = new ArrayList<>(List.of(id));
+            for (ColumnReference defined : OperatorRewriter.getDefinedColumns(entry.operator)) {
+                if (entriesByColumnId.remove(defined.index()) != null) {
+                    resultIds.add(defined.index());
+                }
+            }
+            ColumnSet operands = entry.getUsedColumns();
+            plan = attachColumns(plan, operands, level);
+            if (operands.getIds().stream().anyMatch(level.deferredIds::contains)) {
+                resultIds.forEach(resultId -> level.dependentEntries.put(resultId, entry));
+                level.deferredIds.addAll(resultIds);
+            } else if (entry.operator instanceof TableFunction function) {
+                level.functions.add(function);
+                level.deferredIds.addAll(resultIds);
             } else if (entry.subquery != null) {
                 plan = LogicalNode.of(entry.operator, plan, entry.subquery);
             } else if (entry.operator instanceof Window window) {
