@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """`livemirror ingest` with another authority's certificate asks whether the port requires TLS, instead of naming the certificate.
 
+On a port that does not begin with TLS, it must still ask about the port.
 --control runs `livemirror sql`, which names it.
 """
 
@@ -23,6 +24,9 @@ def main() -> tuple[bool, str]:
                      else ("ingest", "--servers", f"127.0.0.1:{cluster.get_port(1, INGEST_OFFSET)}", "--source", "shard_1"))
         status, output = run_command(*arguments, "--ca-certificate", other_certificate)
         require(status != 0, "the command has accepted another authority's certificate")
+        _, port_output = run_command("ingest", "--servers", f"127.0.0.1:{cluster.get_port(1, SQL_OFFSET)}", "--source", "shard_1", *cluster.tls_options)
+        if not IS_CONTROL and "is it an ingest port" not in port_output:
+            return False, f"the error does not ask about the port: {port_output}"
         if "certificate" in output or "trust anchor" in output:
             return True, output
         return False, f"the error does not name the certificate: {output}"

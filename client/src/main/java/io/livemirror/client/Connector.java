@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -155,7 +156,10 @@ final class Connector {
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (event instanceof SslHandshakeCompletionEvent handshake
                     && handshake.cause() instanceof SSLException error) {
-                closeCause = "the TLS handshake failed: " + describeError(error);
+                // That exception's message is a hexadecimal dump of the response.
+                closeCause = error instanceof NotSslRecordException
+                        ? "the response is not TLS (is it an ingest port, and does its node use TLS?)"
+                        : "the TLS handshake failed: " + describeError(error);
             }
             context.fireUserEventTriggered(event);
         }
