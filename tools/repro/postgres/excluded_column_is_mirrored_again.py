@@ -48,4 +48,37 @@ def check_existing_parent(context: Context, is_control: bool) -> None:
     require(rows == [("1",), ("2",)], f"table archive has the dropped column tax_id: rows={rows}")
 
 
-run_cases("excluded_column_is_mirrored_again", check_detached_partition, check_renamed_and_replaced_table, check_existing_parent)
+def require_exclusion_beside_parent(context: Context, parent_definition: str, *migrations: str) -> None:
+    """After each migration, no table may return the excluded value. The parent may fail instead."""
+    context.mirror_database("CREATE TABLE t (id int PRIMARY KEY, tax_id text)", "INSERT INTO t VALUES (1, 'secret')",
+                            f"CREATE TABLE archive {parent_definition}")
+    context.cluster.execute("ALTER TABLE t DROP tax_id")
+    for migration in migrations:
+        context.execute_sql(migration)
+        context.query_mirror("TABLE control")
+        for table, in context.cluster.execute("SELECT tablename FROM pg_tables WHERE tablename IN ('t', 'archive')").rows:
+            try:
+                rows = context.query_mirror(f"TABLE {table}", 6)
+            except CaseFailure as failure:
+                require(table == "archive" and "excluded columns" in str(failure), str(failure))
+            else:
+                require("secret" not in str(rows), f"{table=} has the dropped column tax_id: {rows=}")
+
+
+def check_detached_again(context: Context, is_control: bool) -> None:
+    require_exclusion_beside_parent(context, "(LIKE t INCLUDING ALL) PARTITION BY RANGE (id)", "ALTER TABLE archive ATTACH PARTITION t DEFAULT",
+                                    *["ALTER TABLE archive DETACH PARTITION t"] * (not is_control))
+
+
+def check_renamed_with_attach(context: Context, is_control: bool) -> None:
+    require_exclusion_beside_parent(context, "(LIKE t INCLUDING ALL) PARTITION BY RANGE (id)", "ALTER TABLE archive ATTACH PARTITION t DEFAULT"
+                                    + "; ALTER TABLE archive RENAME tax_id TO tax_number" * (not is_control))
+
+
+def check_merged_column(context: Context, is_control: bool) -> None:
+    require_exclusion_beside_parent(context, "(id int PRIMARY KEY)", "ALTER TABLE t INHERIT archive",
+                                    f"ALTER TABLE archive ADD {'note' if is_control else 'tax_id'} text")
+
+
+run_cases("excluded_column_is_mirrored_again", check_detached_partition, check_renamed_and_replaced_table, check_existing_parent,
+          check_detached_again, check_renamed_with_attach, check_merged_column)

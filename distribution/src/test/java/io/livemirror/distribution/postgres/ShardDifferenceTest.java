@@ -284,6 +284,48 @@ class ShardDifferenceTest extends TwoShardTestBase {
     }
 
     @Test
+    void parentFailsForAnExcludedColumnThatIsRenamedAsItsMemberJoins() throws Exception {
+        mirrorMemberWithExclusion("CREATE TABLE item (id int PRIMARY KEY, note text) PARTITION BY RANGE (id)");
+        shard.execute(
+                "BEGIN; ALTER TABLE member RENAME secret TO note; ALTER TABLE item ATTACH PARTITION member DEFAULT; COMMIT");
+        assertThatThrownBy(() -> queryShards("TABLE item")).hasMessageContaining("excluded columns \"note\"");
+    }
+
+    @Test
+    void parentFailsOnlyForANewColumnThatItsChildExcludes() throws Exception {
+        mirrorMemberWithExclusion("CREATE TABLE item (id int PRIMARY KEY)");
+        shard.execute("ALTER TABLE member INHERIT item");
+        waitUntilEqual(shard, "SELECT id FROM item");
+        shard.execute("ALTER TABLE item ADD note text");
+        waitUntilEqual(shard, "SELECT id, note FROM item");
+
+        shard.execute("ALTER TABLE item ADD secret text");
+        assertThatThrownBy(() -> queryShards("TABLE item")).hasMessageContaining("excluded columns \"secret\"");
+        cluster.execute("ALTER TABLE item DROP secret");
+        waitUntilEqual(shard, "SELECT id, note FROM item");
+    }
+
+    @Test
+    void memberKeepsItsExclusionWhenItLeavesTheFailedParent() throws Exception {
+        mirrorMemberWithExclusion("CREATE TABLE item (id int PRIMARY KEY, secret text) PARTITION BY RANGE (id)");
+        shard.execute("ALTER TABLE item ATTACH PARTITION member DEFAULT");
+        assertThatThrownBy(() -> queryShards("TABLE item")).hasMessageContaining("excluded columns \"secret\"");
+
+        shard.execute("ALTER TABLE item DETACH PARTITION member");
+        waitUntilEqual(shard, "SELECT id FROM member");
+        assertThat(queryShards("TABLE member")).containsExactly("1");
+    }
+
+    private void mirrorMemberWithExclusion(String parentDefinition) throws Exception {
+        shard.execute(parentDefinition
+                + "; CREATE TABLE member (id int PRIMARY KEY, secret text); INSERT INTO member VALUES (1, 'x')");
+        cluster.execute(shard.formatCreateSource());
+        waitForLoads();
+        cluster.execute("ALTER TABLE member DROP secret");
+        waitForLoads();
+    }
+
+    @Test
     void silentStagedSourceDoesNotMakeAConvertedColumnOpaque() throws Exception {
         shard.execute(
                 "CREATE TYPE status AS ENUM ('new', 'done'); CREATE TABLE item (id int PRIMARY KEY, status text); INSERT INTO item VALUES (1, 'done'), (2, 'new')");

@@ -1,12 +1,16 @@
 package io.livemirror.connector.runtime.schema;
 
 import io.livemirror.catalog.TableBinding;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +52,53 @@ final class MemberExclusions {
                 .map(MemberExclusions::quoteName)
                 .toList();
         return names.isEmpty() ? null : PREFIX + String.join(", ", names) + REMEDY;
+    }
+
+    /**
+     * Returns the names to exclude from {@code table}, which has rows of the mirrored table with {@code origin}. They include those for
+     * which that has failed as a parent.
+     */
+    static Set<String> listInheritedNames(PublishedTable table, TableOrigin origin, int sourceId) {
+        Set<String> names = new HashSet<>(origin.excludedColumnNames());
+        TableBinding binding = Objects.requireNonNullElse(origin.findBinding(sourceId), TableBinding.NONE);
+        String problem = Objects.requireNonNullElse(binding.problem(), "");
+        binding.columns().stream()
+                .map(TableBinding.Column::name)
+                .filter(name -> problem.startsWith(PREFIX) && problem.contains(quoteName(name)))
+                .forEach(names::add);
+        return addUnmirroredNames(table, names, origin.sourceColumnNames().values());
+    }
+
+    /** Beside any of {@code excludedNames}, a column outside {@code mirroredNames} can be a renamed one or a copy. */
+    static Set<String> addUnmirroredNames(
+            PublishedTable table, Set<String> excludedNames, Collection<String> mirroredNames) {
+        Set<String> names = new HashSet<>(excludedNames);
+        table.columns().stream()
+                .map(PublishedColumn::name)
+                .filter(name -> !excludedNames.isEmpty() && !mirroredNames.contains(name))
+                .forEach(names::add);
+        return names;
+    }
+
+    /** Returns the columns that {@code parent} has gained since {@code previous}, and that a child in {@code mappings} had and excluded. */
+    static Set<String> listMergedNames(
+            PublishedTable parent, TableMapping previous, Collection<TableMapping> mappings) {
+        Set<String> addedNames = parent.columns().stream()
+                .filter(column -> previous.source().findColumn(column.number()) == null)
+                .map(PublishedColumn::name)
+                .collect(Collectors.toSet());
+        if (addedNames.isEmpty() || parent.isPartitioned()) {
+            return Set.of();
+        }
+        return mappings.stream()
+                .filter(child -> parent.hierarchy()
+                        .members()
+                        .containsKey(Integer.toUnsignedLong(child.source().oid())))
+                .flatMap(child -> child.source().columns().stream()
+                        .filter(column -> Objects.equals(child.columnIds().get(column.number()), 0)))
+                .map(PublishedColumn::name)
+                .filter(addedNames::contains)
+                .collect(Collectors.toSet());
     }
 
     private static String quoteName(String name) {

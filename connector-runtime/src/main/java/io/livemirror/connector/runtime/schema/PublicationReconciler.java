@@ -299,8 +299,12 @@ public final class PublicationReconciler {
     private Set<String> listMemberExclusions(PublishedTable parent, int parentId) {
         Set<String> names = removedTables.listMemberExclusions(parent, parentId);
         listFormerTableIds(parent, parentId)
-                .forEach(formerId ->
-                        names.addAll(base.bindings().getOrigin(formerId).excludedColumnNames()));
+                .forEach(formerId -> names.addAll(MemberExclusions.listInheritedNames(
+                        parent, base.bindings().getOrigin(formerId), input.sourceId)));
+        TableMapping previous = mappingsByOid.get(parent.oid());
+        if (previous != null && parent.isParent()) {
+            names.addAll(MemberExclusions.listMergedNames(parent, previous, input.mappings.values()));
+        }
         return names;
     }
 
@@ -589,13 +593,7 @@ public final class PublicationReconciler {
             // A table in excluded_tables fills no mirrored table.
             TableOrigin origin = base.bindings()
                     .getOrigin(mapping.tableId() == 0 ? findNamesakeId(mapping.source()) : findCurrentTableId(mapping));
-            names.addAll(origin.excludedColumnNames());
-            // A column that a predecessor with exclusions lacks can be a copy of an excluded one.
-            if (!origin.excludedColumnNames().isEmpty()) {
-                table.columns().stream()
-                        .filter(column -> !origin.sourceColumnNames().containsValue(column.name()))
-                        .forEach(column -> names.add(column.name()));
-            }
+            names.addAll(MemberExclusions.listInheritedNames(table, origin, input.sourceId));
         }
         return names;
     }

@@ -89,7 +89,8 @@ final class RemovedTables {
             if (restrictions != null
                     && !removed.oids().contains(parent.oid())
                     && TableReplacement.findCurrentId(base, removed.tableId()) != parentId) {
-                names.addAll(restrictions.excludedColumnNames());
+                names.addAll(MemberExclusions.addUnmirroredNames(
+                        parent, restrictions.excludedColumnNames(), restrictions.mirroredColumnNames()));
             }
         }
         return names;
