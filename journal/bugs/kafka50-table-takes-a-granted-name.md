@@ -11,6 +11,6 @@
 
 **Left.** An unread swap of two tables with equal columns leaves no difference, which is the [assumption on names](../../docs/guarantees.md#assumptions).
 
-**Cost.** A second snapshot if a table's columns have changed, and it has over half of the columns of such a table that has vanished or lost one.
+**Cost.** A second snapshot if [an unread statement](kafka60-read-ddl-and-a-snapshot.md) has changed a table's columns, and it has over half of the columns of such a table that has vanished or lost one.
 
 **Test.** `TableSuccessionTest.unseenRenameToAGrantedNameFailsThatTable`, `MysqlTablesTest.temporaryNameOfASwapKeepsItsTable`, `kafka/unread_table_rename_keeps_grants.py`.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """P3, P283: Debezium skips a comment for MySQL 8.4 that the server executes. If that moves a column, later values arrive under other names.
 
-Each table must equal MySQL's, or its queries must fail. `--control` gives the comment the version 8.0.
+In the case `moved`, the comment ends the statement, so Debezium's record lacks it.
+Each table must equal MySQL's, or its queries must fail. `--control` gives each comment the version 8.2, the last that Debezium reads.
 """
 
 import sys
@@ -14,6 +15,15 @@ from debezium_source import TableCase, run_table_cases
 CREATE = "CREATE TABLE {t} (id int PRIMARY KEY, debit int, credit int)"
 MOVE = "ALTER TABLE {t} MODIFY debit int /*!VERSION AFTER credit */"
 
+
+def create_case(*statements: str, debit: int = 10) -> TableCase:
+    return TableCase(["DO 0"], [sql.replace("VERSION", "80400") for sql in statements], (f"INSERT INTO {{t}} (id, debit, credit) VALUES (1, {debit}, 20)",),
+                     tuple(sql.replace("VERSION", "80200") for sql in statements), "SELECT id, debit, credit FROM {t}")
+
+
 run_table_cases("mysql_versioned_comment_moves_values", True, {
-    "moved": TableCase(["DO 0"], [CREATE, MOVE.replace("VERSION", "80400")], ("INSERT INTO {t} (id, debit, credit) VALUES (1, 10, 20)",),
-                       (CREATE, MOVE.replace("VERSION", "80000")), "SELECT id, debit, credit FROM {t}")})
+    "moved": create_case(CREATE, MOVE),
+    "first_clause": create_case(CREATE, MOVE + ", COMMENT 'moved'"),
+    "only_clause": create_case(CREATE, "ALTER TABLE {t} /*!VERSION MODIFY debit int AFTER credit */"),
+    "unsigned_column": create_case(CREATE.replace("debit int", "debit int /*!VERSION UNSIGNED */"), debit=4_000_000_000),
+    "whole_statement": create_case(CREATE, "/*!VERSION ALTER TABLE {t} MODIFY debit int AFTER credit */")})

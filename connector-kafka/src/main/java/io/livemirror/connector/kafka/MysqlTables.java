@@ -36,6 +36,19 @@ final class MysqlTables {
     /** Debezium takes the plain columns of such an index for a key. */
     private static final Pattern FUNCTIONAL_KEY = Pattern.compile("(?i)UNIQUE[^(]*\\((?:[^()]*,)?\\s*\\(");
 
+    private static final Pattern VERSION_COMMENT = Pattern.compile("(?s)/\\*!(\\d{5}(?:\\d(?=\\s))?)(.*?)\\*/");
+
+    /** A record's text lacks a skipped comment at the end of its statement. That shows only if no clause remains. */
+    private static final Pattern EMPTY_ALTERATION =
+            Pattern.compile("(?i)ALTER\\s+TABLE\\s+((`[^`]+`|[\\w$]+)\\.)?(`[^`]+`|[\\w$]+)");
+
+    /** Debezium skips a comment with a later version, whatever the server's is, and then decodes rows by a wrong definition. */
+    private static final int DEBEZIUM_PARSER_VERSION = 80200;
+
+    private static final String SKIPPED_COMMENT =
+            "can have had a statement with a version comment above /*!%d, which Debezium skips; %s"
+                    .formatted(DEBEZIUM_PARSER_VERSION, Remedies.NEW_SNAPSHOT);
+
     /**
      * @param definition null once the table is gone
      * @param hasRows whether it has had a record since the snapshot started
@@ -55,6 +68,13 @@ final class MysqlTables {
             return databaseName + "." + name;
         }
 
+        /** The table must exist. */
+        Set<String> listMirroredColumnNames() {
+            return Objects.requireNonNull(definition).columns().stream()
+                    .map(column -> MysqlTable.truncateName(column.name()))
+                    .collect(Collectors.toSet());
+        }
+
         Table withProblem(String next) {
             return new Table(databaseName, name, definition, hasRows, problem == null ? next : problem);
         }
@@ -69,8 +89,15 @@ final class MysqlTables {
      *
      * @param newIds those of the renamed tables
      * @param columnNames see {@link StatementEffect#keptColumnNames}
+     * @param columnChanges those of the tables whose set of column names has changed
      */
-    record Renames(Map<String, String> newIds, Map<String, SequencedMap<String, String>> columnNames) {}
+    record Renames(
+            Map<String, String> newIds,
+            Map<String, SequencedMap<String, String>> columnNames,
+            Map<String, ColumnChange> columnChanges) {}
+
+    /** The results of {@link Table#listMirroredColumnNames} before and after a statement. */
+    record ColumnChange(Set<String> previousNames, Set<String> nextNames) {}
 
     private final DebeziumSettings settings;
 
@@ -213,6 +240,7 @@ final class MysqlTables {
         Map<String, TableTraits> traitsById = new HashMap<>();
         Map<String, String> newIds = new HashMap<>();
         Map<String, SequencedMap<String, String>> columnNames = new HashMap<>();
+        List<Table> affectedTables = new ArrayList<>();
         tablesByDatabase.forEach((databaseName, tablesByName) -> {
             Map<String, DeclaredTable> definitions = new HashMap<>();
             tablesByName.forEach((name, table) -> definitions.put(name, Objects.requireNonNull(table.definition)));
@@ -251,6 +279,7 @@ final class MysqlTables {
             effect.keptColumnNames()
                     .forEach((oldName, names) ->
                             columnNames.put(resolver.apply(oldName).formatId(), names));
+            effect.keptColumnNames().keySet().forEach(name -> affectedTables.add(tablesByName.get(name)));
             applyEffect(effect, resolver, mirroredTables);
             // Debezium reports no definition for a name that a later part of the same RENAME TABLE removes.
             effect.newNames().forEach((oldName, name) -> {
@@ -260,7 +289,43 @@ final class MysqlTables {
             });
         });
         adoptDefinitions(payload, nameFolding, traitsById, mirroredTables);
-        return new Renames(newIds, columnNames);
+        if (hasSkippedComment(sql)) {
+            reportedTables.forEach(table -> failExistingTable(table.formatId(), SKIPPED_COMMENT));
+        }
+        return new Renames(newIds, columnNames, mapColumnChanges(affectedTables, newIds));
+    }
+
+    /** {@code previousTables} are from before the statement, and the result is by their ids. */
+    private Map<String, ColumnChange> mapColumnChanges(List<Table> previousTables, Map<String, String> newIds) {
+        Map<String, ColumnChange> changes = new HashMap<>();
+        for (Table previous : previousTables) {
+            Table next = findTable(newIds.getOrDefault(previous.formatId(), previous.formatId()));
+            if (next != null
+                    && next.definition != null
+                    && !next.listMirroredColumnNames().equals(previous.listMirroredColumnNames())) {
+                changes.put(
+                        previous.formatId(),
+                        new ColumnChange(previous.listMirroredColumnNames(), next.listMirroredColumnNames()));
+            }
+        }
+        return changes;
+    }
+
+    /** MySQL logs a version comment that it has not executed as a plain one. ALGORITHM and LOCK do not affect a definition. */
+    private static boolean hasSkippedComment(String sql) {
+        return EMPTY_ALTERATION.matcher(sql).matches()
+                || VERSION_COMMENT
+                        .matcher(sql)
+                        .results()
+                        .anyMatch(comment -> Integer.parseInt(comment.group(1)) > DEBEZIUM_PARSER_VERSION
+                                && !comment.group(2).matches("(?i)([\\s,]++|(ALGORITHM|LOCK)[\\s=]++\\w++)*+"));
+    }
+
+    private void failExistingTable(String id, String problem) {
+        Table table = findTable(id);
+        if (table != null && table.definition != null) {
+            putTable(table.withProblem(problem));
+        }
     }
 
     /** Returns the folding that keeps the existing tables and {@code newTables} apart. */

@@ -300,11 +300,7 @@ final class MysqlTracker implements StreamTracker {
     public Map<String, Set<String>> mapUntracedColumnNames() {
         return tables.listTables().stream()
                 .filter(table -> table.definition() != null)
-                .collect(Collectors.toMap(
-                        MysqlTables.Table::formatId,
-                        table -> Objects.requireNonNull(table.definition()).columns().stream()
-                                .map(column -> MysqlTable.truncateName(column.name()))
-                                .collect(Collectors.toSet())));
+                .collect(Collectors.toMap(MysqlTables.Table::formatId, MysqlTables.Table::listMirroredColumnNames));
     }
 
     @Override

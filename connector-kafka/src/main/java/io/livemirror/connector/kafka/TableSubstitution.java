@@ -1,6 +1,5 @@
 package io.livemirror.connector.kafka;
 
-import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,10 +20,10 @@ final class TableSubstitution {
     /** The columns of the snapshot's tables, by name. */
     private final Map<String, Set<String>> presentColumns = new HashMap<>();
 
-    /** The columns of the saved tables, by name. */
+    /** The {@link KnownColumns} of the saved tables, by name. */
     private final Map<String, Set<String>> savedColumns = new HashMap<>();
 
-    /** The tables that have rows in the snapshot. The others keep their saved columns through it, so their differences are no evidence. */
+    /** The tables that have rows in the snapshot. The columns that the others have lost are no evidence. */
     private final Set<String> filledNames = new HashSet<>();
 
     /** The columns of each table with rows that was not saved. */
@@ -49,9 +48,7 @@ final class TableSubstitution {
                 name.formatName(), (_, other) -> columnsByIdentity.getOrDefault(identity, other)));
         tables.forEach((name, table) -> {
             if (!droppedNames.contains(name)) {
-                Set<String> names = new HashSet<>(table.unpublishedNames());
-                table.columns().stream().map(PublishedColumn::name).forEach(names::add);
-                savedColumns.put(name, names);
+                savedColumns.put(name, KnownColumns.listNames(table));
             }
         });
         for (RecordShape shape : shapes) {

@@ -76,12 +76,16 @@ final class TableSuccession {
                 new TableSubstitution(tables, droppedNames, snapshot.shapes(), tracker, exposesRows);
         Map<String, RecordShape> shapesByName = new HashMap<>();
         snapshot.shapes().forEach(shape -> shapesByName.put(shape.formatName(), shape));
-        Set<String> untracedIdentities = tracker.mapUntracedColumnNames().keySet();
+        Map<String, Set<String>> columnsByIdentity = tracker.mapUntracedColumnNames();
         tables.replaceAll((name, matched) -> {
             RecordShape shape = shapesByName.get(name);
             PublishedTable table = replaceEmptyMarker(matched, shape == null);
-            if (!untracedIdentities.contains(getIdentity(table))) {
+            Set<String> declaredNames = columnsByIdentity.get(getIdentity(table));
+            if (declaredNames == null) {
                 return table;
+            }
+            if (shape == null) {
+                table = KnownColumns.replaceNames(table, declaredNames);
             }
             PublishedTable old = Objects.requireNonNull(savedByOid.get(table.oid()));
             TableLineage lineage = TableLineage.findLineage(old);
@@ -178,13 +182,14 @@ final class TableSuccession {
             if (next == null || next.formatName().equals(old.formatName()) || tables.containsKey(next.formatName())) {
                 continue;
             }
-            // A restore from a dump can give a table the OID of another, so a known name is taken only by its swap or a
-            // vanished table.
+            // A restore from a dump can give a table the OID of another, so a known name is taken only by its swap, by
+            // a vanished table, or in a cycle of renames that the source has read.
             PublishedTable holder = previous.get(next.formatName());
             if (holder == null
                     || getIdentity(holder).equals(getIdentity(old))
                     || getIdentity(holder).equals(identitiesByName.get(old.formatName()))
-                    || !identitiesByName.containsKey(old.formatName())) {
+                    || !identitiesByName.containsKey(old.formatName())
+                    || isInReadCycle(old, previous, namesByIdentity)) {
                 tables.put(
                         next.formatName(),
                         followColumns(copyTable(old, next, old.membership(), null), getIdentity(old), tracker));
@@ -221,6 +226,22 @@ final class TableSuccession {
         return tables;
     }
 
+    /** Returns whether the names of several {@code tables} were rotated, with that of {@code first}, and the stream has shown it. */
+    private static boolean isInReadCycle(
+            PublishedTable first, Map<String, PublishedTable> tables, Map<String, TableName> namesByIdentity) {
+        Set<Integer> visitedOids = new HashSet<>();
+        boolean isRead = false;
+        PublishedTable table = first;
+        while (table != null && visitedOids.add(table.oid())) {
+            // MySQL's identity is a name, which only a statement changes. An OID is a number.
+            isRead |= ReportComparison.REPLACED.equals(table.keyProblem())
+                    || getIdentity(table).contains(".");
+            TableName next = namesByIdentity.get(getIdentity(table));
+            table = next == null ? null : tables.get(next.formatName());
+        }
+        return isRead && first.equals(table);
+    }
+
     static String formatMembership(PublishedTable table, String identity, StreamTracker tracker) {
         Map<String, Integer> attributeNumbers = tracker.mapColumnNumbers(table.formatName());
         return table.columns().stream()
@@ -238,7 +259,10 @@ final class TableSuccession {
     }
 
     /** Returns {@code table} with the renames of one statement of MySQL, which follows the snapshot that started at {@code snapshotMillis}. */
-    static PublishedTable recordRenames(PublishedTable table, MysqlTables.Renames renames, long snapshotMillis) {
+    static PublishedTable recordRenames(PublishedTable saved, MysqlTables.Renames renames, long snapshotMillis) {
+        MysqlTables.ColumnChange change = renames.columnChanges().get(saved.membership());
+        PublishedTable table =
+                change == null ? saved : KnownColumns.applyStatement(saved, change.previousNames(), change.nextNames());
         SequencedMap<String, String> columnNames = renames.columnNames().get(table.membership());
         String newId = renames.newIds().get(table.membership());
         if (columnNames == null && newId == null) {

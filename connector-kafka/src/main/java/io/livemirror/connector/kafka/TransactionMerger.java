@@ -43,7 +43,7 @@ final class TransactionMerger {
     static final String GAP_PREFIX = "can lack changes: ";
 
     static final String IDLE_MESSAGE =
-            "no transaction arrives; check that Debezium runs, with the heartbeat of docs/kafka.md";
+            "no transaction arrives; check that Debezium runs, with the heartbeat of docs/kafka.md. If it fails at each restart, as it can after the rename of a MySQL column, it needs a new snapshot";
 
     /** The session must end, because the next one has a later snapshot or other settings. */
     static final class RestartException extends CancellationException {}

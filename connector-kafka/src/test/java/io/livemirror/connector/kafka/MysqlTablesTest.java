@@ -64,6 +64,17 @@ class MysqlTablesTest {
     }
 
     @Test
+    void commentsThatDebeziumSkipsFailTheirTables() {
+        Stream.of("a", "b", "c", "e").forEach(this::createFilledTable);
+        applyStatement("ALTER TABLE a COMMENT 'x' /*!80200 , FORCE */", "a");
+        applyStatement("ALTER TABLE b ADD INDEX (id) /*!80400 , ALGORITHM = INPLACE, LOCK NONE */", "b");
+        applyStatement("ALTER TABLE c MODIFY id int NOT NULL /*!80201 FIRST */, FORCE", "c");
+        applyStatement("CREATE TABLE d (id int /*!100000 UNSIGNED */ PRIMARY KEY)", "d");
+        applyStatement("ALTER TABLE shop.`e`", "e");
+        assertThat(tables.listProblemsByName()).containsOnlyKeys(formatName("c"), formatName("d"), formatName("e"));
+    }
+
+    @Test
     void copyOfADefinitionKeepsItsExpressions() {
         applyStatement("CREATE TABLE a (id int AS (unix_timestamp('2020-01-01')) STORED PRIMARY KEY)", "a");
         applyStatement("CREATE TABLE b LIKE shop.a", "b");
