@@ -13,10 +13,10 @@ BACKFILL = ("ALTER TABLE t ADD total bigint; UPDATE t SET total = amount; "
             "ALTER TABLE t DROP amount; ALTER TABLE t RENAME total TO amount")
 
 
-def finish_during_migration(context: Context, is_control: bool, *transactions: str, partitioning: str = "") -> None:
+def finish_during_migration(context: Context, is_control: bool, *transactions: str, partitioning: str = "", columns: str = "") -> None:
     server = context.use_private_server("autovacuum = off")
     database = context.mirror_database(
-        f"CREATE TABLE t (id int PRIMARY KEY, amount int) {partitioning}", "INSERT INTO t VALUES (1, 100)",
+        f"CREATE TABLE t (id int PRIMARY KEY, amount int{columns}) {partitioning}", "INSERT INTO t VALUES (1, 100)",
         "CREATE TABLE slow (id int PRIMARY KEY, digit_count int GENERATED ALWAYS AS (length(factorial(id)::text)) VIRTUAL)")
     context.compare_queries("SELECT id, amount FROM t")
     *earlier_transactions, last_transaction = ("SELECT",) if is_control else transactions
@@ -53,4 +53,22 @@ def check_write_after_drop(context: Context, is_control: bool) -> None:
     finish_during_migration(context, is_control, f"{BACKFILL}; INSERT INTO t VALUES (2, 200)")
 
 
-run_cases("forced_finish_loses_received_backfill", check_backfill, check_partitioned_table, check_later_transaction, check_write_after_drop)
+def check_generated_column(context: Context, is_control: bool) -> None:
+    finish_during_migration(context, is_control, BACKFILL, columns=", twice int GENERATED ALWAYS AS (id * 2) VIRTUAL")
+
+
+def check_inheritance_child(context: Context, is_control: bool) -> None:
+    finish_during_migration(context, is_control, BACKFILL, partitioning="; CREATE TABLE t_1 (PRIMARY KEY (id)) INHERITS (t)")
+
+
+def check_renamed_column(context: Context, is_control: bool) -> None:
+    finish_during_migration(context, is_control, f"ALTER TABLE t RENAME note TO remark; {BACKFILL}", columns=", note text")
+
+
+def check_write_before_drop(context: Context, is_control: bool) -> None:
+    finish_during_migration(context, is_control, "UPDATE t SET amount = 50", "UPDATE t SET amount = 100", "ALTER TABLE t DROP amount",
+                            columns=", twice int GENERATED ALWAYS AS (id * 2) VIRTUAL")
+
+
+run_cases("forced_finish_loses_received_backfill", check_backfill, check_partitioned_table, check_later_transaction, check_write_after_drop,
+          check_generated_column, check_inheritance_child, check_renamed_column, check_write_before_drop)

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param unexchangedSourceIds the sources that have yet to repeat another's exchange of this table's name; empty below feature level 4
  * @param enumValues by the id of an enum column with a value that only some sources have renamed, their definitions; empty below feature
  *     level 4
+ * @param retainedColumns by source id; empty below feature level 4
  */
 public record TableOrigin(
         List<Group> groups,
@@ -64,13 +65,15 @@ public record TableOrigin(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> columnAliases,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Set<Integer>> unknownDefaults,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> unexchangedSourceIds,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Set<EnumValues>> enumValues) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Set<EnumValues>> enumValues,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, RetainedColumns> retainedColumns) {
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
     public static final TableOrigin EMPTY = new TableOrigin(
             List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of(), Map.of(),
-            Map.of(), Map.of(), Set.of(), Map.of(), Set.of(), Set.of(), Map.of(), Map.of(), Set.of(), Map.of());
+            Map.of(), Map.of(), Set.of(), Map.of(), Set.of(), Set.of(), Map.of(), Map.of(), Set.of(), Map.of(),
+            Map.of());
 
     public TableOrigin {
         replacements = Objects.requireNonNullElse(replacements, Map.of());
@@ -84,6 +87,7 @@ public record TableOrigin(
         unknownDefaults = Objects.requireNonNullElse(unknownDefaults, Map.of());
         unexchangedSourceIds = Objects.requireNonNullElse(unexchangedSourceIds, Set.of());
         enumValues = Objects.requireNonNullElse(enumValues, Map.of());
+        retainedColumns = Objects.requireNonNullElse(retainedColumns, Map.of());
     }
 
     /** The sources that have one binding. */
@@ -114,6 +118,7 @@ public record TableOrigin(
         public final Map<Integer, Set<Integer>> unknownDefaults;
         public final Set<Integer> unexchangedSourceIds;
         public final Map<Integer, Set<EnumValues>> enumValues;
+        public final Map<Integer, RetainedColumns> retainedColumns;
         public boolean createdStaged;
 
         /** Omits the sources that {@code catalog} does not have. */
@@ -138,9 +143,11 @@ public record TableOrigin(
             unknownDefaults = new HashMap<>(origin.unknownDefaults);
             unexchangedSourceIds = new HashSet<>(origin.unexchangedSourceIds);
             enumValues = new HashMap<>(origin.enumValues);
+            retainedColumns = new HashMap<>(origin.retainedColumns);
             Set<Integer> sourceIds = catalog.sources().keySet();
             bindings.keySet().retainAll(sourceIds);
             revertMicros.keySet().retainAll(sourceIds);
+            retainedColumns.keySet().retainAll(sourceIds);
             validities.keySet().retainAll(sourceIds);
             movedColumnIds.keySet().retainAll(sourceIds);
             validFromMicros.keySet().retainAll(sourceIds);
@@ -153,6 +160,7 @@ public record TableOrigin(
         /** Makes queries fail until each source with a connector has begun its load, or found that it lacks the table. */
         public void markUnseen(Catalog catalog) {
             masks.clear();
+            retainedColumns.clear();
             for (SourceDefinition source : catalog.sources().values()) {
                 if (source.origin() != null && !source.finished()) {
                     validFromMicros.put(source.id(), UNSEEN);
@@ -189,7 +197,8 @@ public record TableOrigin(
                     Map.copyOf(columnAliases),
                     Map.copyOf(unknownDefaults),
                     Set.copyOf(unexchangedSourceIds),
-                    Map.copyOf(enumValues));
+                    Map.copyOf(enumValues),
+                    Map.copyOf(retainedColumns));
         }
     }
 

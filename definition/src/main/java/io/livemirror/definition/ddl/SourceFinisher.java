@@ -91,6 +91,7 @@ public final class SourceFinisher {
                     }
                     if (isForced && !current.finished()) {
                         revertLaterDdl(editor, current, notices);
+                        restoreRetainedColumns(editor, current);
                     }
                     acceptLaterDefinitions(editor, current, notices);
                     editor.putSource(addUnpublishedNames(editor.getCatalog(), current, check.unpublishedNames, notices)
@@ -182,6 +183,15 @@ public final class SourceFinisher {
                                 .formatted(table.formatName(), source.name()));
             }
             editor.putOrigin(table.id(), origin.build());
+        }
+    }
+
+    private static void restoreRetainedColumns(CatalogEditor editor, SourceDefinition source) {
+        Catalog catalog = editor.getCatalog();
+        for (int tableId : catalog.tables().keySet()) {
+            if (catalog.bindings().getOrigin(tableId).retainedColumns().containsKey(source.id())) {
+                new RetainedColumnEditor(editor, tableId, source.id()).restoreColumns();
+            }
         }
     }
 

@@ -138,6 +138,20 @@ public final class TableEditor {
                 nextColumnId++, column.name(), column.type(), column.nullable(), column.defaultText()));
     }
 
+    /** Inserts the dropped {@code column} of {@code former} again, with its id and its position. */
+    void reinsertColumn(TableDefinition former, ColumnSchema column, String columnName) {
+        requireUnusedName(columnName);
+        columns.add(
+                Math.min(former.schema().findColumnIndex(column.id()), columns.size()),
+                new ColumnSchema(
+                        column.id(), columnName, column.type(), true, column.defaultText(), column.formerScale()));
+        unroundedDefaults.compute(
+                column.id(), (id, _) -> former.unroundedDefaults().get(id));
+        if (former.computedDefaultColumnIds().contains(column.id())) {
+            computedDefaultColumnIds.add(column.id());
+        }
+    }
+
     void setUnroundedDefault(String columnName, String text) {
         unroundedDefaults.put(getColumn(columnName).id(), text);
     }

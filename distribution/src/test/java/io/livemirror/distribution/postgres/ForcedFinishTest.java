@@ -223,6 +223,40 @@ class ForcedFinishTest {
         assertThat(cluster.queryRows("SELECT id, amount FROM item ORDER BY 1")).containsExactly("1|10", "11|10");
     }
 
+    /** The generated column makes each change need the reading, so the catalog has the drop before the log has its transaction. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SELECT | ALTER TABLE item ADD total bigint; UPDATE item SET total = amount; ALTER TABLE item DROP amount; ALTER TABLE item RENAME total TO amount; INSERT INTO item (id) VALUES (2) | 10",
+                "UPDATE item SET amount = 20 | ALTER TABLE item DROP amount | 20"
+            })
+    void forcedFinishRestoresAColumnWhoseDropIsNotSaved(String savedScript, String lostScript, int expectedAmount)
+            throws Exception {
+        signalSender("CONT");
+        shard.execute(
+                "ALTER TABLE item ADD twice int GENERATED ALWAYS AS (id * 2) VIRTUAL",
+                "CREATE TABLE old_item (id int PRIMARY KEY, digit_count int GENERATED ALWAYS AS (length(factorial(id)::text)) VIRTUAL)");
+        waitUntil(() -> cluster.execute(shard.formatBarrier() + "; TABLE old_item; TABLE item"));
+        // The rows of pause fill a batch, which saves savedScript. The evaluation of the last rows keeps the connector
+        // in lostScript.
+        runInOneReading(
+                "ANALYZE item; " + savedScript,
+                "INSERT INTO pause SELECT n, NULL, repeat('x', 1000) FROM generate_series(1, 2000) n",
+                lostScript + "; INSERT INTO old_item SELECT generate_series(30000, 31000)");
+        String evaluations = "FROM pg_stat_activity WHERE state = 'active' AND query ~ '^COPY .*factorial'";
+        waitUntil(() -> assertThat(shard.queryRows("SELECT pid " + evaluations)).isNotEmpty());
+        try {
+            cluster.execute("ALTER SOURCE %s FINISH FORCE".formatted(shard.name()));
+        } finally {
+            shard.execute("SELECT pg_terminate_backend(pid) " + evaluations);
+        }
+        assertThatThrownBy(() -> cluster.execute("TABLE item")).hasMessageContaining("RELOAD TABLE");
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
+        assertThat(cluster.queryRows("TABLE item ORDER BY 1"))
+                .containsExactly("1|" + expectedAmount + "|2", "11|" + expectedAmount + "|22");
+    }
+
     @Test
     void streamThatEndsInAReceivedBackfillKeepsTheValues() throws Exception {
         signalSender("CONT");

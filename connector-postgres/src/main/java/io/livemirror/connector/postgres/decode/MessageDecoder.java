@@ -5,6 +5,7 @@ import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeRow;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -77,6 +78,11 @@ public final class MessageDecoder implements ChangeDecoder {
     public List<List<String>> readKeys(byte type, ByteBuffer body) {
         boolean hasOldTuple = TextTuple.readChange(type, body.duplicate(), oldTuple, newTuple);
         return List.of(readKey(hasOldTuple ? oldTuple : newTuple), readKey(type == 'D' ? oldTuple : newTuple));
+    }
+
+    @Override
+    public boolean fillsColumns(Set<Integer> columnIds) {
+        return columnIds.stream().allMatch(converter::fillsColumn);
     }
 
     /** Each table has a decoder, whose tuples and rows would keep its last message on the heap. */

@@ -82,6 +82,11 @@ public final class RowConverter {
         return IntStream.range(0, isKey.length).allMatch(index -> !isKey[index] || identityColumns.get(index));
     }
 
+    boolean fillsColumn(int columnId) {
+        int columnIndex = schema.findColumnIndex(columnId);
+        return columnIndex >= 0 && IntStream.of(columnIndexes).anyMatch(index -> index == columnIndex);
+    }
+
     public TextTuple createTuple() {
         return new TextTuple(columnIndexes.length);
     }

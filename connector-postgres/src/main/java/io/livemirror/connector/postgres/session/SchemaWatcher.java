@@ -1,5 +1,6 @@
 package io.livemirror.connector.postgres.session;
 
+import io.livemirror.connector.postgres.source.CatalogVersion;
 import io.livemirror.connector.postgres.source.ColumnHistory;
 import io.livemirror.connector.postgres.source.DdlLocks;
 import io.livemirror.connector.postgres.source.DefaultSampler;
@@ -457,6 +458,7 @@ final class SchemaWatcher {
                 tables.guardParents(detection.parentOids(), detection.untilMicros());
             }
             tables.revertibleDdl.prepareBatch();
+            tables.columnRetention.prepareBatch();
         } catch (SQLException | InterruptedException | RuntimeException failure) {
             scope.endScope(failure);
             throw new CancellationException("the session has ended with the failure of a catalog reading");
@@ -647,6 +649,8 @@ final class SchemaWatcher {
             sizes = sizes.withStreamedOids(new NewMemberVerifier(tables, connection, streamMessages)
                     .verifyMembers(reading.publication, sizes.emptyOids(), streamXid));
         }
+        CatalogVersion version = reading.publication.version();
+        tables.columnRetention.setUntilOffset(version.followsBoundary(boundaryLsn, boundaryMicros) ? version.lsn() : 0);
         tables.reconcileTables(verified, sizes, isStreamCurrent, isAhead);
         if (wasDeferred && !deferredNames.isEmpty()) {
             tables.recordTransientNames(Map.copyOf(deferredNames));

@@ -8,6 +8,7 @@ import io.livemirror.connector.runtime.read.ChangeDecoder;
 import io.livemirror.connector.runtime.schema.AffectedTables;
 import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.connector.runtime.schema.TableMapping.Layout;
+import io.livemirror.connector.runtime.session.ColumnRetention;
 import io.livemirror.connector.runtime.session.FollowedTable;
 import io.livemirror.connector.runtime.session.FollowedTables;
 import io.livemirror.connector.runtime.table.PublishedColumn;
@@ -225,7 +226,9 @@ final class StreamedRelation {
             // skip changes.
             if (!definitions.equals(previous)
                     || !followed.stream().allMatch(table -> table.getMapping().isLoaded())) {
-                targets = followed.stream().map(this::createTarget).toList();
+                targets = followed.stream()
+                        .map(table -> createTarget(table, tables.columnRetention))
+                        .toList();
             }
         }
         return targets;
@@ -252,11 +255,18 @@ final class StreamedRelation {
                         || identityColumns.cardinality() != table.keyNames().size());
     }
 
-    private Target createTarget(FollowedTable table) {
+    private Target createTarget(FollowedTable table, ColumnRetention retention) {
         TableMapping mapping = table.getMapping();
         TableSchema schema = table.getSchema();
         Layout layout = mapping.findLayout(shape);
-        RowConverter converter = layout == null ? null : RowConverter.createConverter(mapping, layout, schema);
+        RowConverter converter = layout == null
+                ? null
+                : new RowConverter(
+                        shape,
+                        layout.columnNumbers().stream()
+                                .mapToInt(number -> retention.findFilledColumnId(mapping, number))
+                                .toArray(),
+                        schema);
         if (layout == null
                 || converter == null
                 || !converter.isKeyWithin(identityColumns)

@@ -5,6 +5,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 
 /** Decodes one table's changes. A {@code type} is {@code 'I'}, {@code 'U'} or {@code 'D'}, and a {@code body} has the connector's format. */
 public interface ChangeDecoder {
@@ -30,5 +31,10 @@ public interface ChangeDecoder {
     /** Returns the stored value of a key column in the row that a change writes or deletes. Only a table with members needs it. */
     default long readKeyValue(byte type, ByteBuffer body, int columnId) {
         throw new UnsupportedOperationException("no table of this connector has members");
+    }
+
+    /** Returns whether its rows have a value for each of the mirrored columns {@code columnIds}. A decoder may underreport. */
+    default boolean fillsColumns(Set<Integer> columnIds) {
+        return false;
     }
 }

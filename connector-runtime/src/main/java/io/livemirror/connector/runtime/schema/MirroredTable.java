@@ -217,7 +217,10 @@ final class MirroredTable {
             List<TableBinding.Column> bound = listBoundColumns(active, columnId);
             if ((isReleased || HiddenColumns.isHidden(column))
                     && listBoundColumns(all, columnId).isEmpty()
-                    && !keyColumnIds.contains(columnId)) {
+                    && !keyColumnIds.contains(columnId)
+                    && origin.retainedColumns.values().stream()
+                            .noneMatch(retained -> HiddenColumns.isHidden(column)
+                                    && retained.columnIds().contains(columnId))) {
                 recordAlias(column);
                 editor.dropColumn(column.name());
             } else if (isReleased) {

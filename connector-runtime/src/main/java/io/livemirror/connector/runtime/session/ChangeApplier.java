@@ -48,7 +48,7 @@ public final class ChangeApplier {
         } else if (table.mapping.isLoaded() && decoder != null) {
             try {
                 if (prepareRemovedRanges(table, decoder, type, body)) {
-                    tables.recordChange(table);
+                    tables.recordChange(table, decoder);
                     table.lastTransactionId = transactionId;
                     decoder.decodeChange(type, body, tables.log.getTransaction());
                 }

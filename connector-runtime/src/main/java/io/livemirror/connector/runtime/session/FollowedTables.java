@@ -76,6 +76,7 @@ public final class FollowedTables {
     public final LogWriter log;
     public final RowPurger purger;
     public final RevertibleDdl revertibleDdl;
+    public final ColumnRetention columnRetention;
 
     /** Whether the stream is a {@link LoadingStream}. */
     boolean hasTableLoads;
@@ -139,6 +140,7 @@ public final class FollowedTables {
         MappingState savedState = start.state();
         purger = new RowPurger(context, this);
         revertibleDdl = new RevertibleDdl(context);
+        columnRetention = new ColumnRetention(context, this);
         guard = new SnapshotGuard(context);
         isPromoted = start.isPromoted();
         heartbeatMicros = log.getTimestamp();
@@ -275,7 +277,13 @@ public final class FollowedTables {
 
     /** A change between two of the stream's transactions must count as later than the first. */
     public void recordChange(FollowedTable table) {
+        recordChange(table, null);
+    }
+
+    /** {@code decoder} is null unless the change is a streamed row. */
+    void recordChange(FollowedTable table, @Nullable ChangeDecoder decoder) {
         table.changeOffset = streamOffset + 1;
+        columnRetention.recordChange(table.mapping.tableId(), decoder);
     }
 
     /** Lets queries see all changes to {@code table} so far, or returns false if that is not possible now. */
@@ -629,6 +637,7 @@ public final class FollowedTables {
         if (log.isInTransaction()) {
             committedMicros = getNextMicros();
         }
+        columnRetention.recordCommit();
         log.commit(new SenderPosition(offset, stateId));
     }
 
@@ -663,6 +672,7 @@ public final class FollowedTables {
                 getMicrosAfter(input.sizes().micros()),
                 hasPendingReading ? DefinitionChange.State.APPLIED_BEFORE_PENDING_DDL : DefinitionChange.State.APPLIED);
         revertibleDdl.updateEntries(editor, before, isAhead, heartbeatMicros);
+        columnRetention.retainColumns(editor, before);
         return results;
     }
 

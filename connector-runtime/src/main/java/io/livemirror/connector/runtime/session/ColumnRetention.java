@@ -1,0 +1,141 @@
+package io.livemirror.connector.runtime.session;
+
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.CatalogEditor;
+import io.livemirror.catalog.RetainedColumns;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.connector.runtime.read.ChangeDecoder;
+import io.livemirror.connector.runtime.schema.TableMapping;
+import io.livemirror.definition.ddl.RetainedColumnEditor;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maintains the source's {@link RetainedColumns}. They are dropped before the first batch that passes their DDL, or that commits a
+ * change which does not fill them. The catalog orders that with FINISH. Callers hold the lock.
+ */
+public final class ColumnRetention {
+    private final ConnectorContext context;
+    private final FollowedTables tables;
+
+    /**
+     * Has the tables whose retained columns agree with all committed changes, with the ids of those columns by their numbers on the
+     * source. Only the session that retained a column knows its number.
+     */
+    private final Map<Integer, Map<Integer, Integer>> columnIdsByTableId = new HashMap<>();
+
+    /** The tables that the open transaction has changed without filling their retained columns. */
+    private final Set<Integer> outdatedTableIds = new HashSet<>();
+
+    /** A position after the DDL that the mappings follow, or 0 if the stream has passed it. */
+    private long untilOffset;
+
+    private long checkedCatalogVersion = -1;
+    private Map<Integer, RetainedColumns> entriesByTableId = Map.of();
+
+    ColumnRetention(ConnectorContext context, FollowedTables tables) {
+        this.context = context;
+        this.tables = tables;
+        getEntries().keySet().forEach(tableId -> columnIdsByTableId.put(tableId, new HashMap<>()));
+    }
+
+    /** Makes later reconciliations retain the columns that they drop until {@code offset}, or none for 0. */
+    public void setUntilOffset(long offset) {
+        untilOffset = offset;
+    }
+
+    /** Retains the columns of {@code before} that a reconciliation has dropped in {@code editor}. */
+    void retainColumns(CatalogEditor editor, Catalog before) {
+        if (untilOffset == 0 || !before.features().hasLevel4()) {
+            return;
+        }
+        editor.getCatalog().tables().forEach((tableId, table) -> {
+            TableDefinition former = before.tables().get(tableId);
+            if (former != null
+                    && former.schema().columns().stream()
+                            .anyMatch(column -> table.schema().findColumnIndex(column.id()) < 0)) {
+                new RetainedColumnEditor(editor, tableId, context.sourceId()).retainColumns(before, untilOffset);
+                if (!before.bindings().getOrigin(tableId).retainedColumns().containsKey(context.sourceId())) {
+                    columnIdsByTableId.put(tableId, new HashMap<>());
+                    outdatedTableIds.remove(tableId);
+                }
+                FollowedTable followed = tables.findMirroredTable(tableId);
+                Map<Integer, Integer> columnIds = columnIdsByTableId.get(tableId);
+                if (followed != null && columnIds != null) {
+                    followed.mapping.columnIds().forEach((number, columnId) -> {
+                        if (table.schema().findColumnIndex(columnId) < 0) {
+                            columnIds.put(number, followed.mapping.findFilledColumnId(number));
+                        }
+                    });
+                }
+            }
+        });
+    }
+
+    /** Returns the mapped or the retained column that the source's column {@code number} fills, or 0. */
+    public int findFilledColumnId(TableMapping mapping, int number) {
+        int columnId = mapping.findFilledColumnId(number);
+        return columnId != 0
+                ? columnId
+                : columnIdsByTableId.getOrDefault(mapping.tableId(), Map.of()).getOrDefault(number, 0);
+    }
+
+    /** {@code decoder} is null unless the change is a streamed row. */
+    void recordChange(int tableId, @Nullable ChangeDecoder decoder) {
+        if (!columnIdsByTableId.isEmpty() && columnIdsByTableId.containsKey(tableId)) {
+            RetainedColumns retained = getEntries().get(tableId);
+            if (retained == null || decoder == null || !decoder.fillsColumns(retained.columnIds())) {
+                outdatedTableIds.add(tableId);
+            }
+        }
+    }
+
+    /** Runs before each commit. */
+    void recordCommit() {
+        if (!outdatedTableIds.isEmpty()) {
+            columnIdsByTableId.keySet().removeAll(outdatedTableIds);
+            outdatedTableIds.clear();
+        }
+    }
+
+    /** Runs before each batch. */
+    public void prepareBatch() {
+        if (getEntries().isEmpty()) {
+            return;
+        }
+        List<Integer> tableIds = getEntries().entrySet().stream()
+                .filter(entry -> !columnIdsByTableId.containsKey(entry.getKey())
+                        || tables.log.getPosition().offset() > entry.getValue().untilOffset())
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!tableIds.isEmpty()) {
+            context.catalogs().update(editor -> {
+                new SnapshotGuard(context).requireUnfinished(editor.getCatalog());
+                tableIds.stream()
+                        .filter(editor.getCatalog().tables()::containsKey)
+                        .forEach(
+                                tableId -> new RetainedColumnEditor(editor, tableId, context.sourceId()).dropColumns());
+            });
+            tableIds.forEach(columnIdsByTableId::remove);
+        }
+    }
+
+    private Map<Integer, RetainedColumns> getEntries() {
+        Catalog catalog = context.catalogs().getCatalog();
+        if (catalog.version() != checkedCatalogVersion) {
+            checkedCatalogVersion = catalog.version();
+            entriesByTableId = new HashMap<>();
+            catalog.bindings().origins().forEach((tableId, origin) -> {
+                RetainedColumns retained = origin.retainedColumns().get(context.sourceId());
+                if (retained != null && catalog.tables().containsKey(tableId)) {
+                    entriesByTableId.put(tableId, retained);
+                }
+            });
+        }
+        return entriesByTableId;
+    }
+}
