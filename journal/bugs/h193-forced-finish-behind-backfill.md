@@ -56,10 +56,22 @@ the prefetched messages take. `forced_finish_loses_received_backfill.py` prolong
 
 A plain flush there made `ShardMigrationTest.columnIsReplacedWithoutALoadInTheMiddleOfATransaction` reload: once a fragment is emitted, the earlier transactions cannot be made visible for a `ColumnFill`. The watermark now advances first.
 
-**Open** (`--case write_after_drop`). The window remains if the backfill's own transaction writes to the table after the drop. That change needs the final definition, and the catalog must have it before the log can save the transaction.
-With the intermediate definition as a first step, the case still lost the value, so that step is left out. A reload would expose all rows to the same loss of the server. By reading, the window also remains if the table has a computed or
-unpublished column or an inheritance child, or if the same reading changes its enums, its partitions or the name of an old column. The drop also stays if a session ends between its update of the catalog and the
-write of its state. A table with unsaved DDL is reloaded after a promotion or a restart of the server.
+**Sixth fix.** The window remained wherever an open transaction needed the final definition: a write after the drop, a generated column, an inheritance child or a renamed column. An intermediate definition
+as a first step still lost the value, and a reload would expose all rows to the same loss of the server. One rule now covers columns, whatever needs the reading:
+
+- A column that is dropped by a reading which the stream has not passed stays in the table as a hidden one (`RetainedColumns`, feature level 4). Views and grants follow the drop as before.
+- The stream keeps filling it from the changes that have it. `ColumnRetention` drops it before the first batch that passes the reading or commits any other change to the table, so it is never stale.
+- `FINISH FORCE` gives it its name back. A column that had taken the name gets its own former name, or is dropped if it is new. The table still awaits `RELOAD TABLE` if it can have a part of the DDL.
+
+A view that had followed the backfill to a new column fails after that, and an index on the dropped column is not restored. Such a drop costs one more write of the catalog.
+
+**Open** (`--case dropped_table`). A table is not retained, so it is lost if the reading that drops it also drops a column which an unsaved transaction needs. Applying only that column's table first,
+as behind a long backlog, should close it, but was not run. By reading, a column is still lost in these cases:
+
+- A saved change precedes the drop and cannot fill the column, because the column is generated or a new session applies the change.
+- The node fails together with the server, between its drop of the hidden column and the save of that batch.
+
+A table with unsaved DDL is reloaded after a promotion or a restart of the server, and `FINISH FORCE` refuses a table during its load.
 
 **Tests.** `ForcedFinishTest`, the `forcedFinish` and `newSession` methods of `OnlineChangeSnapshotTest`, and `SourceFailureTest.forcedFinishAfterAPromotionKeepsWhatLaterDdlDrops`. Tests that lock a catalog now turn autovacuum off: one hung
 as it connected, because a backend that rebuilds the relation cache's file opens every cached catalog.

@@ -28,6 +28,7 @@ def finish_during_migration(context: Context, is_control: bool, *transactions: s
                "the connector evaluates digit_count")
     server.stop_server()
     context.cluster.execute(f"ALTER SOURCE {database.name} FINISH FORCE")
+    require(context.cluster.execute("SELECT FROM pg_tables WHERE tablename = 't'").rows, "the saved table is lost")
     try:
         context.cluster.execute("TABLE t")
     except SqlError:
@@ -70,5 +71,10 @@ def check_write_before_drop(context: Context, is_control: bool) -> None:
                             columns=", twice int GENERATED ALWAYS AS (id * 2) VIRTUAL")
 
 
+def check_dropped_table(context: Context, is_control: bool) -> None:
+    finish_during_migration(context, is_control, "DROP TABLE t; ALTER TABLE other DROP note; INSERT INTO other VALUES (1)",
+                            partitioning="; CREATE TABLE other (id int PRIMARY KEY, note text)")
+
+
 run_cases("forced_finish_loses_received_backfill", check_backfill, check_partitioned_table, check_later_transaction, check_write_after_drop,
-          check_generated_column, check_inheritance_child, check_renamed_column, check_write_before_drop)
+          check_generated_column, check_inheritance_child, check_renamed_column, check_write_before_drop, check_dropped_table)

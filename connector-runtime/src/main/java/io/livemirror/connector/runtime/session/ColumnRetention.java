@@ -127,6 +127,10 @@ public final class ColumnRetention {
     private Map<Integer, RetainedColumns> getEntries() {
         Catalog catalog = context.catalogs().getCatalog();
         if (catalog.version() != checkedCatalogVersion) {
+            // FINISH FORCE removes the entries that it restores, and no later batch may reach the log.
+            if (!columnIdsByTableId.isEmpty() || !entriesByTableId.isEmpty()) {
+                new SnapshotGuard(context).requireUnfinished(catalog);
+            }
             checkedCatalogVersion = catalog.version();
             entriesByTableId = new HashMap<>();
             catalog.bindings().origins().forEach((tableId, origin) -> {
