@@ -231,8 +231,8 @@ class ForcedFinishTest {
                 "SELECT | ALTER TABLE item ADD total bigint; UPDATE item SET total = amount; ALTER TABLE item DROP amount; ALTER TABLE item RENAME total TO amount; INSERT INTO item (id) VALUES (2) | 10 | true",
                 "UPDATE item SET amount = 20 | ALTER TABLE item DROP amount | 20 | false"
             })
-    void forcedFinishRestoresAColumnWhoseDropIsNotSaved(String savedScript, String lostScript, int expectedAmount, boolean awaitsReload)
-            throws Exception {
+    void forcedFinishRestoresAColumnWhoseDropIsNotSaved(
+            String savedScript, String lostScript, int expectedAmount, boolean awaitsReload) throws Exception {
         signalSender("CONT");
         shard.execute(
                 "ALTER TABLE item ADD twice int GENERATED ALWAYS AS (id * 2) VIRTUAL",
@@ -252,8 +252,8 @@ class ForcedFinishTest {
             shard.execute("SELECT pg_terminate_backend(pid) " + evaluations);
         }
         if (awaitsReload) {
-        assertThatThrownBy(() -> cluster.execute("TABLE item")).hasMessageContaining("RELOAD TABLE");
-        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
+            assertThatThrownBy(() -> cluster.execute("TABLE item")).hasMessageContaining("RELOAD TABLE");
+            cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
         }
         assertThat(cluster.queryRows("TABLE item ORDER BY 1"))
                 .containsExactly("1|" + expectedAmount + "|2", "11|" + expectedAmount + "|22");

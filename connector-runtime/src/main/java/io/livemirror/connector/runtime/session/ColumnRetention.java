@@ -116,7 +116,7 @@ public final class ColumnRetention {
             context.catalogs().update(editor -> {
                 new SnapshotGuard(context).requireUnfinished(editor.getCatalog());
                 tableIds.stream()
-                        .filter(editor.getCatalog().tables()::containsKey)
+                        .filter(tableId -> editor.getCatalog().tables().containsKey(tableId))
                         .forEach(
                                 tableId -> new RetainedColumnEditor(editor, tableId, context.sourceId()).dropColumns());
             });
