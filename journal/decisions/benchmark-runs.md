@@ -306,6 +306,6 @@ no rate. [The journal](measuring-on-virtual-machines.md) lists those runs.
 
 - `ingest` parses on one thread. Use one process per source, or the Java client.
 - An export takes 4 to 8 times as long as DuckDB's, much of it the fixed cost of a new JVM.
-- An update costs about 0.2 µs for each column that it omits ([storage](../../docs/internals/storage.md#measurements)).
+- An update costs about 0.2 µs for each column that it omits ([storage](../../docs/internals/storage.md)).
 - Idle CPU grows with the number of sources, and is higher just after their creation, when the table above measures it. From
   40 s after it, 200 sources with 207 tables took 11 to 17% of a core per node (`f6a180f`, on a busy machine).

@@ -29,6 +29,10 @@ final class TopicChecker {
     private static final int MAX_FETCH_COUNT = 150;
     private static final long MAX_IDLE_MILLIS = 10_000;
 
+    /** The columns that {@link MysqlTracker} and {@link AcknowledgmentReader} read. */
+    private static final List<String> MYSQL_HEARTBEAT_COLUMN_NAMES =
+            List.of("livemirror_binlog", "livemirror_time_zone", "livemirror_gtids", "livemirror_ddl_settings");
+
     private TopicChecker() {}
 
     static ConnectorFactory.CheckReport checkTopics(KafkaCluster cluster, Map<String, String> options) {
@@ -54,6 +58,11 @@ final class TopicChecker {
                     && samples.stream().noneMatch(Heartbeat::isHeartbeat)) {
                 warnings.add("the topics do not end with a heartbeat message, without which a load cannot finish; "
                         + Remedies.HEARTBEAT);
+            }
+            if (lacksMysqlHeartbeat(samples)) {
+                warnings.add(
+                        "no table has records with the columns %s, without which the source does not notice some lost changes; set up MySQL's heartbeat of docs/kafka.md"
+                                .formatted(String.join(", ", MYSQL_HEARTBEAT_COLUMN_NAMES)));
             }
             for (TopicRecord sample : samples) {
                 if (sample.isMessage() || sample.isSchemaChange()) {
@@ -94,6 +103,16 @@ final class TopicChecker {
             throw new LivemirrorException(SqlState.QUERY_CANCELED, "the check was interrupted", exception);
         }
         return new ConnectorFactory.CheckReport(tableNames.size(), List.copyOf(problems), warnings);
+    }
+
+    private static boolean lacksMysqlHeartbeat(Collection<TopicRecord> samples) {
+        List<RecordShape> shapes = samples.stream()
+                .flatMap(sample -> Stream.ofNullable(sample.shape()))
+                .filter(RecordShape::isMysql)
+                .toList();
+        return !shapes.isEmpty()
+                && shapes.stream()
+                        .noneMatch(shape -> shape.columns().keySet().containsAll(MYSQL_HEARTBEAT_COLUMN_NAMES));
     }
 
     /** Returns the newest record of each topic, other than a truncation. */
