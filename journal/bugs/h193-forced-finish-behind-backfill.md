@@ -65,7 +65,7 @@ as a first step still lost the value, and a reload would expose all rows to the 
 
 A view that had followed the backfill to a new column fails after that, and an index on the dropped column is not restored. Such a drop costs one more write of the catalog.
 
-**Open** (`--case dropped_table`). A table is not retained, so it is lost if the reading that drops it also drops a column which an unsaved transaction needs. Applying only that column's table first,
+**Open** (`--case dropped_table`). A table is not retained, so `FINISH FORCE` refuses it as incomplete if an unsaved transaction needs a drop of a column from the reading that drops the table. Applying only that column's table first,
 as behind a long backlog, should close it, but was not run. By reading, a column is still lost in these cases:
 
 - A saved change precedes the drop and cannot fill the column, because the column is generated or a new session applies the change.

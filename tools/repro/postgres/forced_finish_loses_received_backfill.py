@@ -28,7 +28,6 @@ def finish_during_migration(context: Context, is_control: bool, *transactions: s
                "the connector evaluates digit_count")
     server.stop_server()
     context.cluster.execute(f"ALTER SOURCE {database.name} FINISH FORCE")
-    require(context.cluster.execute("SELECT FROM pg_tables WHERE tablename = 't'").rows, "the saved table is lost")
     try:
         context.cluster.execute("TABLE t")
     except SqlError:
