@@ -87,6 +87,9 @@ final class StreamedRelation {
             Layout layout = table.getMapping().findLayout(shape);
             if (layout != null && mayDescribeLaterColumns(layout, source, watcher)) {
                 ambiguousTableOids.add(source.oid());
+                // suitsMappings can have derived a target with a decoder already.
+                revision = -1;
+                definitions = List.of();
             }
         }
         isChecked = true;
