@@ -16,7 +16,6 @@ None has a script. "Read" means that the case comes from reading the code, and "
 | Restarts | A restore under a fast clock is not recognized if a `chown` follows the clock's correction. A node does not start while a directory store's disk is full. | Read, seen |
 | Backups | A read from a directory syncs that directory if the file has two links, which fails on a file system without that call. | Read |
 | Tests | After a refusal, `mixed_release_history.py` recovers on a node of the earlier release, so it no longer runs an upgraded node's recovery in that state. | Read |
-| Kafka | While Debezium is stopped, a swap of two MySQL tables with equal columns leaves each under the other's grants. | Read |
 | Clients | After the cluster rejects a transaction, `ingest` adds no closing heartbeat, so the last saved transaction stays invisible until the next one. | Seen |
 | Clients | A change log's date `010203` is read as 2001-02-03. A `key` on an insert, and a `row` on a delete or a commit, are ignored. | Seen |
 | Operations | The manual has no procedure for changing the certificate authority. Two rolling restarts with both authorities in `ca.crt` work. | Seen |
@@ -24,3 +23,7 @@ None has a script. "Read" means that the case comes from reading the code, and "
 | Sources | With `simulation.logPressure`, seed 121 fails: in a cluster of two nodes, a new source saves nothing while one of them cannot reach the object store. | Simulated |
 | Kafka | After a cut-over of gh-ost and a new snapshot, the table had lost its grant. `CHANGE secret s2; CHANGE pub secret`, with `secret` excluded, also dropped `pub`. After an unread rename, `SELECT *` had another order than MySQL. A `MODIFY` that spelled a column in another case stopped Debezium. | Seen |
 | Rights | A parent's failure for an excluded column is forgotten if it leaves the publication meanwhile. After a lost log, MySQL's `CREATE_TIME` hides a rebuild within the same second. | Read |
+| Clients | An HTTP client that kept pipelining during a long query got a connection reset in a response of 3 MB. | Seen |
+| Queries | A recursive `WITH` below a `LIMIT`, and the condition of an unneeded `LEFT JOIN`, run side effects that PostgreSQL does not. | Seen |
+| Upgrade | With TLS and S3 at a load average of 130, one of 518 queries exceeded 15 s, 22 s after a node's upgrade. No logs were kept. | Seen |
+| Sources | After `FINISH FORCE` has restored a dropped column, a view that followed its backfill fails, and its index is gone. | Read |
