@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredFormatTest {
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void releasedDirectoryKeepsItsRowsAndAcceptsChanges(String version) throws Exception {
         try (TestCluster cluster = new TestCluster(extractArchive("cluster-" + version), 1, "1g")) {
             boolean hasIdentityAndBackup = !List.of("0.1.0", "0.2.0").contains(version);
@@ -69,7 +69,7 @@ class StoredFormatTest {
 
     /** {@code compatibility/generate-feature-cluster} wrote this directory. Its sources' databases no longer exist. */
     @ParameterizedTest
-    @ValueSource(strings = "0.5.0")
+    @ValueSource(strings = {"0.5.0", "0.6.0"})
     void releasedDirectoryAndBackupKeepEveryKindOfObject(String version) throws Exception {
         Path directory = extractArchive("features-" + version);
         Commands.runLivemirror("restore", "--from", directory + "/backups", "--to", directory + "/restored/objects")
