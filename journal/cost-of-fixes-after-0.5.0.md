@@ -48,6 +48,8 @@ Every run held the rate, without an error or a wrong answer in the measurement.
 The last run exceeded 50 ms only in its final 50 s. Its host was contended, but the time of that contention was not recorded.
 In the first 10 s of the warm-up, the first run had two errors, and the fourth and fifth had p99 lags of 53 and 50 s, which were not examined.
 
+[The manual](../docs/benchmarks.md#default-workload) has the runs of 1fe96ee1 at 3.5 million changes a second. They waited 29, 2 and 1 s for the host's CPUs, and those of 4573d122 22, 2 and 1 s.
+
 ## A silent source
 
 `bench --scenario source-down --rate 1800000 --duration 110s --memory 16g`. Every run passed, without an error or a wrong answer.

@@ -16,3 +16,16 @@ These shared a machine with other clusters, at a load average of 70 to 190 on 32
 | `postgres/random_deferred_ddl.py --seed 8101`, and `random_ddl_transactions.py` | d6ced942 and b04b1876 | Passed |
 | `operator/upgrade_with_all_source_kinds.py` | 389b6afc | Passed, with the restores of both releases' backups. With `--s3`, it was stopped after three of four nodes. |
 | `log/combined_fault_history.py`: TLS, power losses, clock steps, and faults of disks and S3 | 389b6afc | No wrong answer in about 25 minutes. Two runs passed, one ended on a race of its checker, and two were stopped at [HANG32](bugs/hang32-stalled-store-keeps-query-slots.md). |
+
+## Before release 0.6.0
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| 154 scripts: groups A to D, most of E, and 19 of H; four at a time on six busy cores | d31789e9 | 143 passed, and five failed as listed. **Six failed.** B19's clean-up listed a table that a remaining shard then renamed back, which a separate run confirmed. Both of D2, E1's upgrade, and one each of E2 and E3 missed a deadline. |
+| Those five bugs' ten scripts, one at a time on five cores | f3ab0331 | All passed, and those that had missed a deadline took a quarter to a half of the time. That suggests CPU starvation, but no thread dump confirmed it. |
+| The 52 scripts of group KAFKA | cf500ece | 43 passed, and eight failed as listed. **KAFKA46 failed:** its view lost a column with a name of 64 bytes, which it kept in other runs. The cause is unknown, so it is listed as open. |
+| The first 57 scripts of group H | b3944c54 | 55 passed, and two failed as listed. |
+| `kafka/random_mysql_ddl_history.py`, seeds 9101 to 9110 | 4f14a4d7 and drafts of the script | No wrong rows. 9105 and 9107 failed on KAFKA51, which is fixed, and were not repeated. 9110 met KAFKA54. Seeds 9201 and 9202 passed after the fixes. |
+| `operator/upgrade_with_all_source_kinds.py` | b0e33b64 | Passed, with both restores. With `--secure --s3` every row was equal, but one query timed out, and no ports were free for the restores. |
+| The demo from a fresh clone, and the tutorial from the archive | 938153ac | Passed |
+| All JUnit tests | 1fe96ee1 | One failed, with a wrong answer: [SOURCE50](bugs/source50-new-session-fills-dropped-column.md). |
