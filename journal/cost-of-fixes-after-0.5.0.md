@@ -87,6 +87,17 @@ Its medians of p99 lag and CPU time, 40 ms and 10.6 s, compare with 38 ms and 11
 | 4573d122 | yes | 22.0 / 37.9 | 16 | 10.7 | 0 |
 | 16dc58c9 | yes | 18.6 / 34.0 | 13 | 10.2 | 0 |
 
+0c09a671 also retains dropped columns. Every run held the rate, without an error or a wrong answer.
+
+| Build | Passed | Lag p50 / p99, ms | Dashboard p99, ms | CPU s per million changes | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- |
+| 4573d122 | no | 25.5 / 145.2 | 22 | 12.8 | 99 |
+| 0c09a671 | yes | 19.3 / 39.2 | 14 | 10.9 | 1 |
+| 4573d122 | yes | 18.7 / 38.6 | 13 | 10.4 | 1 |
+| 0c09a671 | yes | 22.0 / 37.8 | 14 | 10.3 | 1 |
+| 4573d122 | yes | 22.3 / 37.6 | 14 | 10.5 | 2 |
+| 0c09a671 | yes | 19.9 / 39.8 | 18 | 10.8 | 1 |
+
 ## A node's restart under load
 
 `bench --scenario restart --rate 1800000 --duration 100s --memory 16g` kills one of three nodes and starts it again. In 9af851fe, restores run at a higher priority.
