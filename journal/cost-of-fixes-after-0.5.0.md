@@ -115,6 +115,20 @@ The time until ready runs from the node's first unanswered poll of `/health/read
 No sender met backpressure, no answer was wrong, and dashboards were fresh after 1.0 to 1.3 s. The first run had 1,171 errors in its warm-up, with a median lag of 5 s.
 Both failed runs had a contended host and exceeded 50 ms before the kill, so only the last pair compares the builds.
 
+## A rolling restart
+
+`bench --scenario rolling-restart --nodes 4 --rate 1800000 --rows 20000000 --duration 170s --memory 16g`, on a contended host. Each run held the rate, without an error or a wrong answer.
+The first, second and last ended before the last node was ready.
+
+| Build | Passed | Lag p99 by minute, ms | Lag p99.9, ms | Refusals | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- |
+| 4573d122 | no | 173, 115, 103 | 220 | 1,383 | 1,801 |
+| 0c09a671 | no | 83, 57, 60 | 128 | 254 | 831 |
+| 4573d122 | no | 72, 54, 40 | 113 | 91 | 611 |
+| 0c09a671 | no | 49, 52, 75 | 113 | 155 | 427 |
+| 4573d122 | yes | 48, 45, 38 | 67 | 42 | 381 |
+| 0c09a671 | no | 66, 99, 80 | 140 | 400 | 569 |
+
 ## Other costs
 
 Each is one observation on busy cores.

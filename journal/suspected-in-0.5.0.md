@@ -19,7 +19,8 @@ cores of a busy machine, which cannot settle the rows that need a high rate.
 | Hang | A node stays unready after a power loss, or on saturated cores (D13). | [Two causes are fixed](bugs/hang20-restarted-node-stays-unready.md). It still does while a sender stays at the cluster's capacity. |
 | Hang | A small node collapses under load. | [Ingest recovered in four runs](bugs/suspected-hangs-under-load.md). Open for queries: in two, scans timed out from the cold start to the end. |
 | Hang | Rewrites fall behind 600 cursors. | Open. There was no backlog with about 280, which was a `2g` node's limit. |
-| Hang | A billion rows; ingest stops in a rolling restart. | Open, not run |
+| Hang | Ingest stops in a rolling restart. | Not seen in [six runs on one machine](cost-of-fixes-after-0.5.0.md#a-rolling-restart), at half the rate that showed it. |
+| Hang | A billion rows | Open, not run |
 | Promise | DDL on a writable table makes every connector reconcile. | It does, and the delay is bounded. With one source of 1,000 tables and 2.5 such statements a second, p99 lag was 47 and 69 ms in two runs of 8 s on three cores, against 15 and 16 ms beside inserts. |
 | Promise | Plain queries fail with `55000` or `40001` while all nodes are up. | Not reproduced in the run below, after [the earlier fix](bugs/stale-view-fails-a-query.md). A high rate was not run. |
 | Other | A node that missed 512 starts | It waits for `admin adopt-store`, as the manual says. |
