@@ -29,3 +29,4 @@ These shared a machine with other clusters, at a load average of 70 to 190 on 32
 | `operator/upgrade_with_all_source_kinds.py` | b0e33b64 | Passed, with both restores. With `--secure --s3` every row was equal, but one query timed out, and no ports were free for the restores. |
 | The demo from a fresh clone, and the tutorial from the archive | 938153ac | Passed |
 | All JUnit tests | 1fe96ee1 | One failed, with a wrong answer: [SOURCE50](bugs/source50-new-session-fills-dropped-column.md). |
+| `bin/test`, with the earlier releases | 0c09a671 | All JUnit tests and 48 scripts passed. **Two failed.** R5's own last `DROP TABLE` overlapped its final comparison, which now waits for it. KAFKA47's script met KAFKA46's failure, as did KAFKA46's own. |

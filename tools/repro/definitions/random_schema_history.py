@@ -181,7 +181,7 @@ class History:
         self.counts: Counter[str] = Counter()
         self.violations: list[str] = []
         self.numbers = itertools.count()
-        self.write_lock = threading.Lock()
+        self.write_lock, self.schema_lock = threading.Lock(), threading.Lock()
         self.is_running = self.is_writing = True
 
     def record_violation(self, kind: str, detail: str) -> None:
@@ -225,6 +225,10 @@ class History:
 
     def change_schema(self) -> None:
         time.sleep(random.choice((0, 0, 0.3, 2, 5)))
+        with self.schema_lock:
+            self.execute_random_ddl()
+
+    def execute_random_ddl(self) -> None:
         table, choice = random.choice(self.tables), random.random()
         column, prefix = random.choice(table.columns), f"ALTER TABLE {table.name}"
         if not self.is_writing:
@@ -365,7 +369,8 @@ class History:
             time.sleep(random.uniform(2, 9))
             if faults:
                 self.inject_fault(random.choice(faults))
-        self.is_writing = False
+        with self.schema_lock:  # A running statement could drop a table during the final comparison.
+            self.is_writing = False
         require(poll_until(lambda: all(source.ingest.saved_sequence == len(source.log) for source in self.sources), 60),
                 f"the senders did not save their logs: {self.cluster.describe_sources(GATEWAY_ID)}")
         for node_id in self.cluster.processes:
