@@ -19,6 +19,10 @@ class KafkaRestartTest extends KafkaTestBase {
     private static final String FIRST_ROW_LARGE = "INSERT INTO item VALUES (1, %s)".formatted(LARGE_VALUE);
     private static final String THIRD_ROW_LARGE =
             "INSERT INTO item VALUES (1, 'a'), (2, 'b'), (3, %s), (4, 'd')".formatted(LARGE_VALUE);
+    private static final String NEXT_RECORD_QUERY = """
+            WITH records AS (SELECT * FROM pg_get_wal_records_info('%s', '%s'))
+            SELECT resource_manager, xid FROM records
+            WHERE start_lsn = (SELECT end_lsn FROM records WHERE record_type = 'COMMIT' AND xid = '%s')""";
 
     @Test
     void interruptedTransactionIsWholeOrRefused() throws Exception {
@@ -80,14 +84,33 @@ class KafkaRestartTest extends KafkaTestBase {
         kafka.restartWorker();
     }
 
-    /** Runs one transaction, whose {@code secondSql} directly follows another transaction's commit in the WAL. */
+    /**
+     * Runs one transaction, whose {@code secondSql} directly follows another transaction's commit in the WAL. It rolls back and starts
+     * again if a page header or a record of a background process, such as autovacuum, lies between them.
+     */
     private static void executeAroundCommit(SourceShard shard, String firstSql, String secondSql) throws SQLException {
         try (Connection first = shard.connect();
-                Connection second = shard.connect()) {
-            Sql.execute(first, "SELECT pg_switch_wal(); BEGIN; " + firstSql);
-            Sql.execute(second, "UPDATE heartbeat SET beat_count = beat_count + 1");
-            Sql.execute(first, secondSql + "; COMMIT");
+                Connection second = shard.connect();
+                Connection inspector = ((PostgresShard) shard).server().connect()) {
+            Sql.execute(inspector, "CREATE EXTENSION IF NOT EXISTS pg_walinspect");
+            waitUntil(() -> {
+                Sql.execute(first, "ROLLBACK; BEGIN; " + firstSql);
+                String firstXid = queryValue(first, "SELECT pg_current_xact_id()");
+                String startLsn = queryValue(inspector, "SELECT pg_current_wal_insert_lsn()");
+                String secondXid =
+                        queryValue(second, "UPDATE heartbeat SET beat_count = beat_count + 1 RETURNING xmin");
+                Sql.execute(first, secondSql);
+                // pg_walinspect reads only flushed WAL.
+                String endLsn = queryValue(inspector, "SELECT pg_switch_wal()");
+                assertThat(Sql.queryRows(inspector, NEXT_RECORD_QUERY.formatted(startLsn, endLsn, secondXid)))
+                        .containsExactly("Heap|" + firstXid);
+            });
+            Sql.execute(first, "COMMIT");
         }
+    }
+
+    private static String queryValue(Connection connection, String sql) throws SQLException {
+        return Sql.queryRows(connection, sql).getFirst();
     }
 
     private static void assertEqualRows(List<SourceShard> shards) throws Exception {
