@@ -19,10 +19,6 @@ class KafkaRestartTest extends KafkaTestBase {
     private static final String FIRST_ROW_LARGE = "INSERT INTO item VALUES (1, %s)".formatted(LARGE_VALUE);
     private static final String THIRD_ROW_LARGE =
             "INSERT INTO item VALUES (1, 'a'), (2, 'b'), (3, %s), (4, 'd')".formatted(LARGE_VALUE);
-    private static final String NEXT_RECORD_QUERY = """
-            WITH records AS (SELECT * FROM pg_get_wal_records_info('%s', '%s'))
-            SELECT resource_manager, xid FROM records
-            WHERE start_lsn = (SELECT end_lsn FROM records WHERE record_type = 'COMMIT' AND xid = '%s')""";
 
     @Test
     void interruptedTransactionIsWholeOrRefused() throws Exception {
@@ -102,8 +98,11 @@ class KafkaRestartTest extends KafkaTestBase {
                 Sql.execute(first, secondSql);
                 // pg_walinspect reads only flushed WAL.
                 String endLsn = queryValue(inspector, "SELECT pg_switch_wal()");
-                assertThat(Sql.queryRows(inspector, NEXT_RECORD_QUERY.formatted(startLsn, endLsn, secondXid)))
-                        .containsExactly("Heap|" + firstXid);
+                String nextRecordSql = """
+                        WITH records AS (SELECT * FROM pg_get_wal_records_info('%s', '%s'))
+                        SELECT resource_manager, xid FROM records
+                        WHERE start_lsn = (SELECT end_lsn FROM records WHERE record_type = 'COMMIT' AND xid = '%s')""".formatted(startLsn, endLsn, secondXid);
+                assertThat(Sql.queryRows(inspector, nextRecordSql)).containsExactly("Heap|" + firstXid);
             });
             Sql.execute(first, "COMMIT");
         }
