@@ -24,7 +24,9 @@ def interrupt_until_loaded(context: Context, is_control: bool) -> None:
 
     interruption_count = 0
     while not is_control:
-        wait_until(is_copying, "table t is being copied", 60)
+        # If an interruption follows the last chunk, the source is still loading, but does not copy again.
+        wait_until(lambda: is_copying() or (interruption_count > 0 and context.get_source_status()[0][0] == "active"),
+                   "table t is being copied, or its interrupted load has ended", 60)
         time.sleep(3)
         if not is_copying():
             break
@@ -32,8 +34,6 @@ def interrupt_until_loaded(context: Context, is_control: bool) -> None:
         require(interruption_count < MAX_INTERRUPTION_COUNT, f"the load has not ended after {interruption_count=}")
         context.execute_sql("SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory'")
         wait_until(lambda: not is_copying(), "the load has stopped")
-        if context.get_source_status()[0][0] == "active":
-            break
 
 
 def check_text_key(context: Context, is_control: bool) -> None:
