@@ -86,17 +86,20 @@ final class TopicTables {
         this.context = context;
         this.tables = tables;
         refusals = new SnapshotRefusals(context, tables);
-        tables.getSourceTablesByOid()
-                .values()
-                .forEach(table -> definitions.put(table.formatName(), applyBinding(table)));
+        Map<Integer, PublishedTable> savedByOid = tables.getSourceTablesByOid();
+        savedByOid.values().forEach(table -> definitions.put(table.formatName(), table));
         if (snapshot == null) {
+            definitions.replaceAll((_, table) -> applyBinding(table));
             return;
         }
         // A table without rows has no record in the snapshot that would end its failure.
         Map<String, PublishedTable> matched = TableSuccession.matchTables(
                 definitions, snapshot, tracker, this::dependsOnColumnNames, this::exposesRows);
         definitions.clear();
-        definitions.putAll(matched);
+        // An interrupted load can have given the bindings the new names already, so they match only unchanged names.
+        matched.forEach((name, table) -> definitions.put(
+                name,
+                keepsNames(Objects.requireNonNull(savedByOid.get(table.oid())), table) ? applyBinding(table) : table));
         for (RecordShape shape : snapshot.shapes()) {
             if (!definitions.containsKey(shape.formatName()) && !tracker.isSilent(shape)) {
                 definitions.put(shape.formatName(), deriveDefinition(null, shape, true));
@@ -552,6 +555,15 @@ final class TopicTables {
                 ? TableSuccession.withMembership(
                         table, TableSuccession.formatMembership(table, tracker.findIdentity(shape), tracker))
                 : table;
+    }
+
+    /** Returns whether {@code table} has the name of {@code saved}, and each column of both has its saved name. */
+    private static boolean keepsNames(PublishedTable saved, PublishedTable table) {
+        return table.formatName().equals(saved.formatName())
+                && table.columns().stream().allMatch(column -> {
+                    PublishedColumn savedColumn = saved.findColumn(column.number());
+                    return savedColumn == null || savedColumn.name().equals(column.name());
+                });
     }
 
     /** The catalog can have followed a dropped or widened column whose transaction was not saved. Reverting that would discard rows. */

@@ -15,6 +15,7 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeModifiers;
 import io.livemirror.definition.ddl.SourceStatements;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -613,14 +614,23 @@ public final class PublicationReconciler {
         String problem = isAttached ? ATTACHED : UNPUBLISHED;
         boolean isMerged = mergedTableIds.contains(tableId);
         boolean isFilledByPeer = !listPeerNames(tableId).isEmpty();
-        if ((isAttached || isMerged || (wasMember && !isMember(mapping.source(), published.stream())))
+        // Release 0.5.0 mirrored an excluded table of a Kafka source under its full name, which SQL cannot spell.
+        boolean hasExcludedName = isExcluded(
+                BindingRegistry.formatName(mapping.source().schemaName(), (String) TypeModifiers.applyModifiers(
+                        DataType.NAME, mapping.source().name(), true)));
+        if ((isAttached
+                        || isMerged
+                        || hasExcludedName
+                        || (wasMember && !isMember(mapping.source(), published.stream())))
                 && !problem.equals(mapping.problem())
                 && !isFilledByPeer
                 && !input.hasIrreplaceableRows.test(tableId)
                 && TableReplacement.removeUnreferencedTable(editor, tableId)) {
             return;
         }
-        if (input.reloadCounts.applyAsInt(tableId) == mapping.reloadCount() && !(isMerged && isFilledByPeer)) {
+        if (input.reloadCounts.applyAsInt(tableId) == mapping.reloadCount()
+                && !(isMerged && isFilledByPeer)
+                && !hasExcludedName) {
             origin.bindings.put(
                     input.sourceId,
                     origin.bindings
