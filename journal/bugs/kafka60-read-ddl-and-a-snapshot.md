@@ -9,6 +9,6 @@
 
 **Rejected.** Following any cycle of OIDs. A dump creates tables in the order of their names, so its restore could move every grant.
 
-**Left.** A rotation of three PostgreSQL tables that the source has not read is matched by name.
+**Left.** A rotation of three PostgreSQL tables that the source has not read is matched by name, and [fails if that opens data](kafka71-archived-table-keeps-grants.md).
 
 **Test.** `kafka/read_ddl_confuses_new_snapshot.py`.

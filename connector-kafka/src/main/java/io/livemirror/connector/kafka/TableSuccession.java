@@ -66,6 +66,12 @@ final class TableSuccession {
             }
         }
         Map<String, PublishedTable> tables = followNames(previous, snapshot, tracker);
+        UnfollowedRenames.mapProblems(previous, tables, snapshotMillis, tracker, exposesRows)
+                .forEach((name, problem) -> {
+                    tracker.addProblem(name.schemaName + "." + name.name, problem);
+                    tables.computeIfPresent(
+                            name.formatName(), (_, table) -> copyTable(table, name, table.membership(), problem));
+                });
         Map<Integer, PublishedTable> savedByOid =
                 saved.values().stream().collect(Collectors.toMap(PublishedTable::oid, table -> table));
         Set<String> droppedNames = tables.values().stream()
@@ -183,12 +189,13 @@ final class TableSuccession {
                 continue;
             }
             // A restore from a dump can give a table the OID of another, so a known name is taken only by its swap, by
-            // a vanished table, or in a cycle of renames that the source has read.
+            // a vanished table, or after a rename that the source has read.
             PublishedTable holder = previous.get(next.formatName());
             if (holder == null
                     || getIdentity(holder).equals(getIdentity(old))
                     || getIdentity(holder).equals(identitiesByName.get(old.formatName()))
                     || !identitiesByName.containsKey(old.formatName())
+                    || isRenameRead(old)
                     || isInReadCycle(old, previous, namesByIdentity)) {
                 tables.put(
                         next.formatName(),
@@ -233,13 +240,18 @@ final class TableSuccession {
         boolean isRead = false;
         PublishedTable table = first;
         while (table != null && visitedOids.add(table.oid())) {
-            // MySQL's identity is a name, which only a statement changes. An OID is a number.
-            isRead |= ReportComparison.REPLACED.equals(table.keyProblem())
-                    || getIdentity(table).contains(".");
+            isRead |= isRenameRead(table);
             TableName next = namesByIdentity.get(getIdentity(table));
             table = next == null ? null : tables.get(next.formatName());
         }
         return isRead && first.equals(table);
+    }
+
+    /** Returns whether the stream has shown the rename of {@code table}, whose identity has another name in the snapshot. */
+    private static boolean isRenameRead(PublishedTable table) {
+        // MySQL's identity is a name, which only a statement changes. An OID is a number.
+        return ReportComparison.REPLACED.equals(table.keyProblem())
+                || getIdentity(table).contains(".");
     }
 
     static String formatMembership(PublishedTable table, String identity, StreamTracker tracker) {

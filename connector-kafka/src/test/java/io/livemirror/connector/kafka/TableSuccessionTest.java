@@ -59,6 +59,13 @@ class TableSuccessionTest {
     }
 
     @Test
+    void renamedTableTakesAKnownNameWhileANewTableTakesItsOwn() {
+        applyStatement("RENAME TABLE u TO v, t TO u", COLUMN_NAMES);
+        matchSnapshot(SECOND_MILLIS, List.of("t", "u", "v"), COLUMN_NAMES);
+        assertThat(List.of(getTable(1).name(), getTable(2).name())).containsExactly("u", "v");
+    }
+
+    @Test
     void secondLoadOfASnapshotIgnoresTheRenamesAfterIt() {
         for (long millis : List.of(FIRST_MILLIS, SECOND_MILLIS)) {
             boolean isNew = millis == SECOND_MILLIS;
