@@ -25,5 +25,7 @@ run_table_cases("mysql_versioned_comment_moves_values", True, {
     "moved": create_case(CREATE, MOVE),
     "first_clause": create_case(CREATE, MOVE + ", COMMENT 'moved'"),
     "only_clause": create_case(CREATE, "ALTER TABLE {t} /*!VERSION MODIFY debit int AFTER credit */"),
+    "größe": create_case(CREATE, "ALTER TABLE {t} /*!VERSION MODIFY debit int AFTER credit */"),
+    "spaced_name": create_case(CREATE, "ALTER TABLE`shop` . /* migration */ {t} /*!VERSION MODIFY debit int AFTER credit */"),
     "unsigned_column": create_case(CREATE.replace("debit int", "debit int /*!VERSION UNSIGNED */"), debit=4_000_000_000),
     "whole_statement": create_case(CREATE, "/*!VERSION ALTER TABLE {t} MODIFY debit int AFTER credit */")})

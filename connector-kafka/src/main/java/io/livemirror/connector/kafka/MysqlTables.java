@@ -38,10 +38,6 @@ final class MysqlTables {
 
     private static final Pattern VERSION_COMMENT = Pattern.compile("(?s)/\\*!(\\d{5}(?:\\d(?=\\s))?)(.*?)\\*/");
 
-    /** A record's text lacks a skipped comment at the end of its statement. That shows only if no clause remains. */
-    private static final Pattern EMPTY_ALTERATION =
-            Pattern.compile("(?i)ALTER\\s+TABLE\\s+((`[^`]+`|[\\w$]+)\\.)?(`[^`]+`|[\\w$]+)");
-
     /** Debezium skips a comment with a later version, whatever the server's is, and then decodes rows by a wrong definition. */
     private static final int DEBEZIUM_PARSER_VERSION = 80200;
 
@@ -313,7 +309,8 @@ final class MysqlTables {
 
     /** MySQL logs a version comment that it has not executed as a plain one. ALGORITHM and LOCK do not affect a definition. */
     private static boolean hasSkippedComment(String sql) {
-        return EMPTY_ALTERATION.matcher(sql).matches()
+        // A record's text lacks a skipped comment at the end of its statement. That shows only if no clause remains.
+        return StatementEffect.isEmptyAlteration(sql)
                 || VERSION_COMMENT
                         .matcher(sql)
                         .results()

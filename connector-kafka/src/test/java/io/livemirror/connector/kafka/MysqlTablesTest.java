@@ -75,6 +75,15 @@ class MysqlTablesTest {
     }
 
     @Test
+    void alterationWithoutAClauseFailsItsTableInAnySpelling() {
+        Stream.of("größe", "a", "b").forEach(this::createFilledTable);
+        applyStatement("ALTER TABLE größe", "größe");
+        applyStatement("ALTER TABLE`shop` . /* migration */ a", "a");
+        applyStatement("ALTER TABLE shop.b FORCE", "b");
+        assertThat(tables.listProblemsByName()).containsOnlyKeys(formatName("größe"), formatName("a"));
+    }
+
+    @Test
     void copyOfADefinitionKeepsItsExpressions() {
         applyStatement("CREATE TABLE a (id int AS (unix_timestamp('2020-01-01')) STORED PRIMARY KEY)", "a");
         applyStatement("CREATE TABLE b LIKE shop.a", "b");

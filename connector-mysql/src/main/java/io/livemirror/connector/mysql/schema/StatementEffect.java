@@ -159,6 +159,21 @@ public record StatementEffect(
                 && tokens.containsKeyword("ADD", "DROP", "MODIFY", "CHANGE", "RENAME", "CONVERT");
     }
 
+    /** Returns whether {@code sql} is an ALTER TABLE that ends with the table's name. */
+    public static boolean isEmptyAlteration(String sql) {
+        SqlTokens tokens = parseTokens(sql);
+        if (!tokens.acceptKeywords("ALTER", "TABLE")) {
+            return false;
+        }
+        while (!tokens.isAtEnd()) {
+            tokens.readToken();
+            if (!tokens.acceptKeywords(".")) {
+                break;
+            }
+        }
+        return tokens.isAtEnd();
+    }
+
     /** The values of added columns can be unknown, but those of the others stay. */
     private static boolean onlyAddsColumns(String sql) {
         SqlTokens tokens = parseTokens(sql);
