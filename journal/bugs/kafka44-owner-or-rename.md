@@ -6,6 +6,6 @@
 
 **Fix.** The heartbeat hashes a table whose row type has changed, if it has its former owner or that row has two dead index entries, as two renames leave. The checksums then decide.
 
-**Left.** The first heartbeat of a connection does not know the former owner. So a restored owner still fails a table if Debezium restarts in between (read, not run).
+**Open: KAFKA75.** The first heartbeat of a connection does not know the former owner. So a restored owner still fails a table if Debezium restarts in between: the case `stopped_connector`.
 
 **Test.** `KafkaSourceTest.valuesAreExactAndOneTableHasShardsOfEachKind`, which hashes each type, and `kafka/owner_change_looks_like_rename.py`.

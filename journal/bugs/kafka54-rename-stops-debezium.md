@@ -6,4 +6,4 @@
 
 **Fix.** The source's error and the manual name the remedy, a new snapshot. The failure itself is Debezium's, and remains.
 
-**Test.** `kafka/mysql_rename_stops_debezium.py`.
+**Test.** `kafka/mysql_rename_stops_debezium.py`. Its case `online_exchange` (KAFKA74, open) requires that the source does not stop.
