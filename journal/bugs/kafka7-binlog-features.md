@@ -4,7 +4,7 @@
 
 **Cause.** The placeholder counted only for PostgreSQL, and nothing showed the server's settings.
 
-**Fix.** The placeholder counts for MySQL too. The manual's heartbeat writes the two global variables, and a wrong value fails all tables. The change that comes just before the next heartbeat can be missing for that moment.
+**Fix.** The placeholder counts for MySQL too. The manual's heartbeat writes the two global variables, and a wrong value fails all tables. Each transaction [waits for the next heartbeat](kafka63-absent-heartbeat.md).
 
 **Wrong guess.** An `UPDATE` was expected to carry `PARTIAL_JSON`. Under that option Debezium drops every update, even of a table without JSON, so the heartbeat then inserts a row.
 

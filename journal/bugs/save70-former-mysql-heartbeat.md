@@ -7,6 +7,6 @@ and `operator/upgrade_with_all_source_kinds.py` has the new heartbeat from its s
 
 **Fix.** `source check` and `CREATE SOURCE` warn if no topic of MySQL ends with a record that has those columns, and the changelog has the step. With the manual's heartbeat, in a new or an altered table, the same statements stop the source with an error.
 
-**Not done.** A source that ignores the warning still runs without those guards. A refusal would also stop each source whose heartbeat has not written its first row.
+The source itself [requires that heartbeat](kafka63-absent-heartbeat.md). The check only warns, because the heartbeat need not have written its first row yet.
 
 **Test.** `kafka/check_accepts_former_mysql_heartbeat.py`.

@@ -46,7 +46,7 @@ class DatabaseWriter(Sender):
         self.server = server
         self.connection = server.open_connection()
         self.writes_heartbeats = source.startswith("kafka_mysql")
-        self.commit_time = 0
+        self.heartbeat_time = 0
 
     def reopen_connection(self):
         with suppress(OSError):
@@ -79,14 +79,14 @@ class DatabaseWriter(Sender):
                 begin["commit_timestamp"] = get_time()
                 if self.execute_statements("COMMIT") or self.is_committed(begin["sequence"]):
                     break
-        begin["reply_timestamp"] = self.commit_time = get_time()
+        begin["reply_timestamp"] = get_time()
         self.change_log.write("".join(json.dumps(record) + "\n" for record in [begin, *changes, commit]).encode())
 
     def commit_heartbeat(self):
-        """Only a commit advances a Kafka source's watermark. For PostgreSQL, Debezium commits them."""
-        if self.writes_heartbeats and get_time() > self.commit_time + HEARTBEAT_INTERVAL_MICROSECONDS:
+        """Each transaction of a Kafka source waits for the next heartbeat. For PostgreSQL, Debezium commits them."""
+        if self.writes_heartbeats and get_time() > self.heartbeat_time + HEARTBEAT_INTERVAL_MICROSECONDS:
             self.execute_statements(HEARTBEAT_SQL)
-            self.commit_time = get_time()
+            self.heartbeat_time = get_time()
 
     def generate_tick(self, due_change_count):
         generator, change_count = self.generator, 0
@@ -103,6 +103,6 @@ class DatabaseWriter(Sender):
 
     def finish_input(self):
         self.is_finished, end_time = True, get_time()
-        while self.writes_heartbeats and self.commit_time < end_time + 3 * HEARTBEAT_INTERVAL_MICROSECONDS:
+        while self.writes_heartbeats and self.heartbeat_time < end_time + 3 * HEARTBEAT_INTERVAL_MICROSECONDS:
             self.commit_heartbeat()
         return end_time

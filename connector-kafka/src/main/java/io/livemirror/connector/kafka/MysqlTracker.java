@@ -17,12 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows MySQL's GTIDs. DDL and TRUNCATE have their own, in topics that are not ordered with the transactions. So a transaction that
- * follows an unseen GTID waits for that record, or until Kafka Connect's stored offset proves that Debezium has sent none.
+ * follows an unseen GTID waits for that record, or until Kafka Connect's stored offset proves that Debezium has sent none. Each
+ * transaction also waits for the next heartbeat, which has the {@link BinlogSettings}.
  */
 final class MysqlTracker implements StreamTracker {
-    /** The column of the manual's heartbeat that has binlog_format and binlog_row_value_options. */
-    private static final String BINLOG_COLUMN_NAME = "livemirror_binlog";
-
     /** The column of the manual's heartbeat that has the server's time zone. */
     private static final String TIME_ZONE_COLUMN_NAME = "livemirror_time_zone";
 
@@ -102,6 +100,9 @@ final class MysqlTracker implements StreamTracker {
     /** Returns the state after the snapshot {@code scan}, or null if its {@code statements} are incomplete. */
     static @Nullable Position createPosition(SnapshotScan scan, List<TopicRecord> statements) {
         List<MysqlTables.Table> tables = MysqlTables.listSnapshotTables(scan, statements);
+        if (tables != null) {
+            BinlogSettings.requireHeartbeatTable(scan, tables);
+        }
         return tables == null
                 ? null
                 : new Position(
@@ -164,6 +165,7 @@ final class MysqlTracker implements StreamTracker {
 
     @Override
     public void proveTransaction(TopicRecord end, CommitId commit, TransactionMerger merger) throws IOException {
+        waitForHeartbeat(merger);
         acknowledgments.waitForAcknowledgment(commit, this::containsTransaction, merger);
         merger.readStatements(commit, () -> mayLackStatement(end, commit));
         currentCommit = commit;
@@ -175,16 +177,16 @@ final class MysqlTracker implements StreamTracker {
     /** A run that has lost a snapshot's offset repeats earlier statements. Another server's log has other positions, but later times. */
     @Override
     public boolean precedesSnapshot(TopicRecord change) {
-        long millis = change.getSourceMicros() / 1000;
-        boolean isEarlier = millis <= firstMillis && formatLogPosition(change).compareTo(snapshotPosition) < 0;
+        boolean isEarlier = isBeforeSnapshot(change);
         if (!isEarlier && firstMillis == Long.MAX_VALUE) {
-            firstMillis = millis;
+            firstMillis = change.getSourceMicros() / 1000;
         }
         return isEarlier;
     }
 
     @Override
     public @Nullable String addChange(TopicRecord change, boolean isRepeat) {
+        String binlogProblem = BinlogSettings.findProblem(change, links);
         boolean isLinked = links.addChange(change);
         if (isRepeat) {
             return null;
@@ -199,8 +201,8 @@ final class MysqlTracker implements StreamTracker {
         if (acknowledgments.addRow(change)) {
             revision++;
         }
-        if (!row.path(BINLOG_COLUMN_NAME).asText("ROW").equals("ROW")) {
-            return "Debezium drops changes unless MySQL has binlog_format = ROW and no binlog_row_value_options; correct them";
+        if (binlogProblem != null) {
+            return binlogProblem;
         }
         return isLinked
                 ? null
@@ -311,6 +313,22 @@ final class MysqlTracker implements StreamTracker {
     @Override
     public void close() {
         acknowledgments.close();
+    }
+
+    /** Returns once a heartbeat in or after the next transaction has arrived, unless the snapshot has that transaction. */
+    private void waitForHeartbeat(TransactionMerger merger) throws IOException {
+        TopicRecord change = merger.waitForChange(
+                head -> BinlogSettings.isHeartbeat(head) || (!head.isStatement() && isBeforeSnapshot(head)),
+                BinlogSettings.STALL_MESSAGE);
+        String problem = isBeforeSnapshot(change) ? null : BinlogSettings.findProblem(change, links);
+        if (problem != null) {
+            throw merger.stopAtGap(problem, true);
+        }
+    }
+
+    private boolean isBeforeSnapshot(TopicRecord change) {
+        return change.getSourceMicros() / 1000 <= firstMillis
+                && formatLogPosition(change).compareTo(snapshotPosition) < 0;
     }
 
     /** DDL keeps its lock until its commit, so the first heartbeat without it follows its statement. */

@@ -47,12 +47,26 @@ final class RowLinks {
             return true;
         }
         Link expected = previous == null ? savedLinks.get(partition.toString()) : Link.create(previous, "after");
-        Link actual = Link.create(change, "before");
         return expected == null
-                || expected.runStartMillis == actual.runStartMillis
-                || expected.rowHash != actual.rowHash
-                || expected.valueHash == actual.valueHash
-                || hasPlaceholder(change);
+                || expected.runStartMillis == change.getRunStartMillis()
+                || !contradictsLink(change, expected);
+    }
+
+    /** Returns whether {@code change}, the next one of its partition, contradicts the previous change of the same run there. */
+    boolean followsDroppedUpdate(TopicRecord change) {
+        TopicRecord previous = lastChanges.get(change.getPartition());
+        Link expected = previous == null
+                ? savedLinks.get(change.getPartition().toString())
+                : isUpdate(previous) ? Link.create(previous, "after") : null;
+        return expected != null
+                && isUpdate(change)
+                && expected.runStartMillis == change.getRunStartMillis()
+                && contradictsLink(change, expected);
+    }
+
+    private static boolean contradictsLink(TopicRecord update, Link expected) {
+        Link actual = Link.create(update, "before");
+        return expected.rowHash == actual.rowHash && expected.valueHash != actual.valueHash && !hasPlaceholder(update);
     }
 
     /** With {@code binlog_row_image = NOBLOB}, an update lacks its old texts. */

@@ -29,7 +29,7 @@ final class TopicChecker {
     private static final int MAX_FETCH_COUNT = 150;
     private static final long MAX_IDLE_MILLIS = 10_000;
 
-    /** The columns that {@link MysqlTracker} and {@link AcknowledgmentReader} read. */
+    /** The columns that {@link MysqlTracker}, {@link BinlogSettings} and {@link AcknowledgmentReader} read. */
     private static final List<String> MYSQL_HEARTBEAT_COLUMN_NAMES =
             List.of("livemirror_binlog", "livemirror_time_zone", "livemirror_gtids", "livemirror_ddl_settings");
 
@@ -61,7 +61,7 @@ final class TopicChecker {
             }
             if (lacksMysqlHeartbeat(samples)) {
                 warnings.add(
-                        "no table has records with the columns %s, without which the source does not notice some lost changes; set up MySQL's heartbeat of docs/kafka.md"
+                        "no table has records with the columns %s, which the source needs; set up MySQL's heartbeat of docs/kafka.md"
                                 .formatted(String.join(", ", MYSQL_HEARTBEAT_COLUMN_NAMES)));
             }
             for (TopicRecord sample : samples) {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -221,6 +222,20 @@ final class TransactionMerger {
         }
     }
 
+    /** Returns the first unapplied record of a partition, once {@code filter} accepts one. It does not consume that record. */
+    TopicRecord waitForChange(Predicate<TopicRecord> filter, String stallMessage) throws IOException {
+        while (true) {
+            findChange(null, 0);
+            for (PartitionQueues.PartitionQueue queue : queues.getTableQueues()) {
+                TopicRecord head = queue.peekRecord();
+                if (head != null && filter.test(head)) {
+                    return head;
+                }
+            }
+            fetchRecords(queues, () -> stallMessage);
+        }
+    }
+
     /** Returns once the topics have all records up to {@code commit}. */
     private void waitForDelivery(CommitId commit) throws IOException {
         for (long startNanos = System.nanoTime(); !delivery.isDelivered(commit, startNanos); ) {
@@ -339,7 +354,7 @@ final class TransactionMerger {
     }
 
     /** The transactions just after the gap are applied already, so the tables fail too, unless a part of this one is written. */
-    private LivemirrorException stopAtGap(String problem, boolean canCommit) throws IOException {
+    LivemirrorException stopAtGap(String problem, boolean canCommit) throws IOException {
         if (canCommit && !topicTables.isLoading()) {
             for (String name : List.copyOf(topicTables.getDefinitions().keySet())) {
                 topicTables.failTable(name, GAP_PREFIX + problem + "; " + Remedies.NEW_SNAPSHOT);
