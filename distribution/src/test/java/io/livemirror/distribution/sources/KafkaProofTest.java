@@ -236,7 +236,7 @@ class KafkaProofTest extends KafkaTestBase {
             assertThat(queryMirror("TABLE flagged")).containsExactly("1");
             assertThat(queryMirror("SELECT content->>0 FROM document")).containsExactly("1" + "0".repeat(30));
 
-            kafka.stopConnector(shard.name());
+            stopConnectorAfterCommit(shard);
             String beatSql = "SELECT beat_count FROM heartbeat";
             List<String> lastBeat = shard.queryRows(beatSql);
             shard.execute("DELETE FROM item WHERE id = 11");
@@ -257,6 +257,21 @@ class KafkaProofTest extends KafkaTestBase {
             waitUntil(() -> assertThatThrownBy(() -> cluster.queryRows("TABLE t4"))
                     .hasFieldOrPropertyWithValue("SQLState", "55000")
                     .hasMessageContaining("binlog_row_value_options"));
+        }
+    }
+
+    /** A stop inside a heartbeat's transaction would lose its END, which is another error. */
+    private void stopConnectorAfterCommit(MysqlShard shard) throws Exception {
+        try (Connection connection = shard.connect()) {
+            Sql.execute(connection, "LOCK TABLES heartbeat READ");
+            String gtid = shard.queryRows(
+                            "SELECT concat(@@server_uuid, ':', substring_index(gtid_subtract(@@gtid_executed, '%s:1-4'), '-', -1))"
+                                    .formatted(OTHER_UUID))
+                    .getFirst();
+            waitUntil(() -> assertThat(kafka.readRecords(shard.name()))
+                    .anyMatch(sent ->
+                            String.valueOf(sent.value()).contains("\"status\":\"END\",\"id\":\"%s\"".formatted(gtid))));
+            kafka.stopConnector(shard.name());
         }
     }
 
