@@ -9,7 +9,7 @@
 
 **Rejected.** The rule of [ACCESS39](access39-lost-log-hides-renames.md), which suspects any two tables with equal columns. Each snapshot skips a part of the log, so such a pair would always need two. Here a table must also have vanished, appeared or changed.
 
-**Left.** An unread swap of two tables with equal columns leaves no difference, which is the [assumption on names](../../docs/guarantees.md#assumptions).
+**Left.** An unread swap of two tables with equal columns leaves no such difference, and is [KAFKA64](kafka64-exchanged-tables.md).
 
 **Cost.** A second snapshot if [an unread statement](kafka60-read-ddl-and-a-snapshot.md) has changed a table's columns, and it has over half of the columns of such a table that has vanished or lost one.
 

@@ -186,8 +186,8 @@ final class MysqlTracker implements StreamTracker {
 
     @Override
     public @Nullable String addChange(TopicRecord change, boolean isRepeat) {
-        String binlogProblem = BinlogSettings.findProblem(change, links);
-        boolean isLinked = links.addChange(change);
+        String gapCause = isRepeat ? null : findGapCause(change);
+        links.addChange(change);
         if (isRepeat) {
             return null;
         }
@@ -201,12 +201,7 @@ final class MysqlTracker implements StreamTracker {
         if (acknowledgments.addRow(change)) {
             revision++;
         }
-        if (binlogProblem != null) {
-            return binlogProblem;
-        }
-        return isLinked
-                ? null
-                : "Debezium's new run does not continue from the rows in the topics, as after a restore of the database or the loss of its offset";
+        return gapCause;
     }
 
     @Override
@@ -320,10 +315,18 @@ final class MysqlTracker implements StreamTracker {
         TopicRecord change = merger.waitForChange(
                 head -> BinlogSettings.isHeartbeat(head) || (!head.isStatement() && isBeforeSnapshot(head)),
                 BinlogSettings.STALL_MESSAGE);
-        String problem = isBeforeSnapshot(change) ? null : BinlogSettings.findProblem(change, links);
+        String problem = isBeforeSnapshot(change) ? null : findGapCause(change);
         if (problem != null) {
-            throw merger.stopAtGap(problem, true);
+            throw merger.stopBeforeGap(problem);
         }
+    }
+
+    /** {@code change} must be the next one of its partition. */
+    private @Nullable String findGapCause(TopicRecord change) {
+        String problem = BinlogSettings.findProblem(change, links);
+        return problem == null && links.followsGap(change)
+                ? "Debezium's new run does not continue from the rows in the topics, as after a restore of the database or the loss of its offset"
+                : problem;
     }
 
     private boolean isBeforeSnapshot(TopicRecord change) {

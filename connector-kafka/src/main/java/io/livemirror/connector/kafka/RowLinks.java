@@ -39,17 +39,21 @@ final class RowLinks {
         return links;
     }
 
-    /** Returns false if {@code change} starts a run in its partition, and contradicts the previous change there. */
-    boolean addChange(TopicRecord change) {
-        TopicPartition partition = change.getPartition();
-        TopicRecord previous = lastChanges.put(partition, change);
+    void addChange(TopicRecord change) {
+        lastChanges.put(change.getPartition(), change);
+    }
+
+    /** Returns whether {@code change}, the next one of its partition, starts a run there and contradicts the previous change. */
+    boolean followsGap(TopicRecord change) {
+        TopicRecord previous = lastChanges.get(change.getPartition());
         if (!isUpdate(change) || (previous != null && (!isUpdate(previous) || previous.hasSameRun(change)))) {
-            return true;
+            return false;
         }
-        Link expected = previous == null ? savedLinks.get(partition.toString()) : Link.create(previous, "after");
-        return expected == null
-                || expected.runStartMillis == change.getRunStartMillis()
-                || !contradictsLink(change, expected);
+        Link expected =
+                previous == null ? savedLinks.get(change.getPartition().toString()) : Link.create(previous, "after");
+        return expected != null
+                && expected.runStartMillis != change.getRunStartMillis()
+                && contradictsLink(change, expected);
     }
 
     /** Returns whether {@code change}, the next one of its partition, contradicts the previous change of the same run there. */

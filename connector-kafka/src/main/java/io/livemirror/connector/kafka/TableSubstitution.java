@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 
 /**
- * Finds a saved table that can have taken another's name in the statements that a snapshot of MySQL has skipped. Like each exchange of
- * names, one that leaves no difference between the saved tables and the snapshot's is not found.
+ * Finds a saved table that can have taken another's name in the statements that a snapshot of MySQL has skipped. An exchange of
+ * names that leaves no difference in names or columns is left to the {@link ExchangeDetector}.
  */
 final class TableSubstitution {
     private final Map<String, PublishedTable> tables;

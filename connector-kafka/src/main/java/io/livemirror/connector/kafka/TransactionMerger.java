@@ -69,6 +69,9 @@ final class TransactionMerger {
     /** By transaction id, the BEGIN records that no END has followed yet. */
     private final Map<String, List<TopicRecord>> openBegins = new HashMap<>();
 
+    /** By name, the problems of the tables that can have exchanged their names before that snapshot. */
+    private final Map<String, String> exchangeProblems;
+
     private final RestartAuditor auditor;
     private final DeliveryProof delivery;
 
@@ -119,6 +122,15 @@ final class TransactionMerger {
         this.start = start;
         this.snapshot = snapshot;
         topicTables = new TopicTables(context, tables, tracker, settings, start.runStartMillis(), snapshot);
+        exchangeProblems = snapshot == null
+                ? Map.of()
+                : new ExchangeDetector(
+                                context.catalogs().getCatalog(),
+                                tables.getMappings().values(),
+                                new RowSampler(context, cluster, scope),
+                                tracker,
+                                snapshot.scan())
+                        .findProblems(topicTables.getDefinitions().values());
         auditor = new RestartAuditor(cluster, scope);
         delivery = new DeliveryProof(cluster.findConnectClient(), settings.getValue("name"));
         offset = tables.log.getPosition().offset();
@@ -353,8 +365,15 @@ final class TransactionMerger {
         }
     }
 
+    /** No transaction after this gap is applied. If a new snapshot can explain it, the tables keep their rows for the {@link ExchangeDetector}. */
+    LivemirrorException stopBeforeGap(String problem) throws IOException {
+        return stopAtGap(
+                problem,
+                snapshots.findSnapshot() == null && !snapshots.isSnapshotRunning() && !snapshots.isAwaitingRecords());
+    }
+
     /** The transactions just after the gap are applied already, so the tables fail too, unless a part of this one is written. */
-    LivemirrorException stopAtGap(String problem, boolean canCommit) throws IOException {
+    private LivemirrorException stopAtGap(String problem, boolean canCommit) throws IOException {
         if (canCommit && !topicTables.isLoading()) {
             for (String name : List.copyOf(topicTables.getDefinitions().keySet())) {
                 topicTables.failTable(name, GAP_PREFIX + problem + "; " + Remedies.NEW_SNAPSHOT);
@@ -459,6 +478,7 @@ final class TransactionMerger {
     private void readSnapshotRows(SnapshotScan scan) throws IOException {
         tables.setCheckpoint(KafkaCheckpoint.createUnloaded(start.generation(), scan.startMillis() - 1));
         topicTables.beginSnapshot();
+        exchangeProblems.forEach(topicTables::failTable);
         tables.commit(offset);
         loadMeter = new ProgressMeter(queues.countRemainingChanges());
         backlog = new BacklogTracker(queues::fetchTransactionEndOffset, System.nanoTime());
@@ -467,6 +487,7 @@ final class TransactionMerger {
         missingRowCounts.putAll(scan.rowCountsById());
         missingRowCounts.values().removeIf(count -> count == 0);
         isReadingSnapshot = true;
+        progressNanos = System.nanoTime();
         BooleanSupplier isAtEnd = queues.createEndTest(head -> !head.isFromSnapshot());
         for (findChange(null, 0); !missingRowCounts.isEmpty(); findChange(null, 0)) {
             if (consumedCount == fetchedConsumedCount
