@@ -6,11 +6,8 @@
 
 **Cause.** The snapshot skips those statements, and only a difference in the tables' names or columns counted as evidence.
 
-**Fix.** `ExchangeDetector` examines the tables with equal columns of which one has further readers, and fails that one until a second snapshot:
-
-- In PostgreSQL, if it has the other's former OID.
-- In MySQL, if neither table's snapshot resembles its own mirrored rows at least as much as the other's. It compares the first 1,000 rows by key, and then the row counts.
-
+**Fix.** In PostgreSQL, [the OIDs show it](kafka71-archived-table-keeps-grants.md). For MySQL, `ExchangeDetector` examines each pair of tables with equal columns of which one has further readers.
+That one fails until a second snapshot, unless either table's snapshot resembles its own mirrored rows at least as much as the other's. It compares the first 1,000 rows by key, and then the row counts.
 The table's saved problem names its snapshot, so an interrupted load keeps it.
 
 **Wrong guess.** The first version found no exchange in MySQL. The old session reached the new run's first heartbeat before it noticed the snapshot, and failed all tables for that gap, which discards their rows.

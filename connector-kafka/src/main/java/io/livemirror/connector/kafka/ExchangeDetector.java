@@ -4,7 +4,6 @@ import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.connector.runtime.schema.TableExposure;
 import io.livemirror.connector.runtime.schema.TableMapping;
-import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
@@ -22,8 +21,8 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fails a table that {@link TableSuccession} has matched by name, if it can be another saved table with equal columns and fewer readers.
- * The evidence is PostgreSQL's OID, or for MySQL a comparison of the snapshot's rows with the mirrored ones. The next snapshot confirms the match.
+ * Fails a MySQL table that {@link TableSuccession} has matched by name, if it can be another saved table with equal columns and fewer readers.
+ * The evidence is a comparison of the snapshot's rows with the mirrored ones. The next snapshot confirms the match.
  */
 final class ExchangeDetector {
     /**
@@ -95,59 +94,33 @@ final class ExchangeDetector {
     Map<String, String> findProblems(Collection<PublishedTable> tables) {
         Map<String, Set<String>> columnsByIdentity = tracker.mapUntracedColumnNames();
         Map<Set<String>, List<Candidate>> groups = new HashMap<>();
-        List<Candidate> tracedTables = new ArrayList<>();
         for (PublishedTable table : tables) {
             TableMapping mapping = mappingsByOid.get(table.oid());
             TableDefinition definition =
                     mapping == null ? null : catalog.tables().get(mapping.tableId());
-            if (mapping == null || definition == null) {
-                continue;
-            }
             String identity = TableSuccession.getIdentity(table);
             Set<String> columnNames = columnsByIdentity.get(identity);
+            if (mapping == null || definition == null || columnNames == null) {
+                continue;
+            }
             Candidate candidate = new Candidate(
                     table,
                     mapping,
                     definition.schema(),
-                    columnNames == null ? table.schemaName() + "." + table.name() : identity,
+                    identity,
                     TableExposure.createExposureTest(catalog, mapping.tableId()));
-            if (columnNames == null) {
-                tracedTables.add(candidate);
-            } else {
-                groups.computeIfAbsent(columnNames, _ -> new ArrayList<>()).add(candidate);
-            }
+            groups.computeIfAbsent(columnNames, _ -> new ArrayList<>()).add(candidate);
             // An interrupted load has discarded the evidence.
             if (candidate.getSavedProblem().contains(describeScan())) {
                 addProblem(candidate, candidate.getSavedProblem());
             }
         }
-        compareOids(tracedTables);
         groups.values()
                 .removeIf(group ->
                         group.stream().noneMatch(first -> group.stream().anyMatch(first::exposesRowsOf)));
         readSamples(groups);
         groups.values().forEach(this::compareRows);
         return problemsByName;
-    }
-
-    /** A restore from a dump can also give a table the OID of another, so this follows no rename. */
-    private void compareOids(List<Candidate> candidates) {
-        Map<String, Candidate> candidatesByOldIdentity = new HashMap<>();
-        candidates.forEach(
-                other -> candidatesByOldIdentity.put(TableSuccession.getIdentity(other.mapping.source()), other));
-        for (Candidate candidate : candidates) {
-            Set<String> columnNames =
-                    tracker.mapColumnNumbers(candidate.table.formatName()).keySet();
-            Candidate other = candidatesByOldIdentity.get(TableSuccession.getIdentity(candidate.table));
-            if (other != null
-                    && !columnNames.isEmpty()
-                    && candidate.exposesRowsOf(other)
-                    && other.mapping.source().columns().stream()
-                            .map(PublishedColumn::name)
-                            .allMatch(columnNames::contains)) {
-                addRename(candidate, other);
-            }
-        }
     }
 
     /** Samples the columns that all loaded tables of a group have with one type. {@code groups} is by the names of their columns. */
