@@ -388,12 +388,21 @@ class Run:
             self.cluster.extra_config = [f"checkpoint_interval_seconds = {OPTIONS.checkpoint_seconds}", *["scan_worker = true"] * (node_id == WORKER_ID)]
             self.cluster.start_nodes(node_id)
 
+    def is_fresh(self, node_id: int, timestamp: int) -> bool:
+        """A start needs the object store, so this restarts a node that has exited for that reason, as deploy/livemirror.service does."""
+        if self.cluster.processes[node_id].poll() is not None:
+            last_line = (self.cluster.directory / f"node-{node_id}.log").read_text().splitlines()[-1]
+            require("The node cannot start" in last_line and "injected" in last_line, f"{node_id=} has exited: {last_line}")
+            self.start_nodes(node_id)
+        return self.cluster.is_ready(node_id) and bool(self.cluster.query_at(node_id, timestamp, "SELECT count(*) FROM item"))
+
     def wait_until_fresh(self, fault: str) -> None:
-        for node_id, process in list(self.cluster.processes.items()):
-            timestamp = get_micros()
-            if not poll_until(lambda: process.poll() is not None or (self.cluster.is_ready(node_id) and self.cluster.query_at(node_id, timestamp, "SELECT count(*) FROM item")), 120) or process.poll() is not None:
-                print((self.cluster.directory / f"node-{node_id}.log").read_text()[-5000:], self.cluster.describe_sources(node_id), flush=True)
-                raise AssertionError(f"{node_id=} is not fresh 120 s after {fault=}; exit_status={process.poll()}")
+        timestamp = get_micros()
+        if not poll_until(lambda: all(self.is_fresh(node_id, timestamp) for node_id in self.sort_exited_first()), 120):
+            raise AssertionError(f"a node is not fresh 120 s after {fault=}: {self.cluster.describe_sources(1)}")
+
+    def sort_exited_first(self) -> list[int]:
+        return sorted(self.cluster.processes, key=lambda node_id: self.cluster.processes[node_id].poll() is None)
 
     def inject_fault(self, fault: str, generator: random.Random) -> None:
         cluster, node_id, seconds, sender = self.cluster, generator.choice(REPLICA_IDS), generator.choice((0.5, 2, 5, 12)), generator.choice(self.senders)
