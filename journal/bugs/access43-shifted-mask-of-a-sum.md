@@ -10,6 +10,6 @@
   - A value with `abs` cannot be added to another variable, because that builds `greatest`.
   - A divisor can have the guards `greatest(x, 1)` and `coalesce(x, 1)`, unless the dividend is the same variable.
 - **Rejected.** Tracking only the shift and the sign, which is all that the script needs: `greatest(sum(x), 0)` hides the sum of 60 and -61, and shows the 60. Refusing every aggregate: dashboards need the setting while a source is down.
-- **Left.** A plain aggregate still returns its value over the remaining sources. So a sum that cancels out, or that overflows the pattern of `to_char`, is no mask.
+- **Left.** A plain aggregate still returns its value over the remaining sources. [ACCESS73](access73-weighted-mask-of-a-sum.md) covers guards, cancellation and `to_char`.
 - **Cost.** For a role that cannot read its tables, a view with `greatest(sum(x), 0)`, `abs(sum(x)) + sum(y)` or `sum(x) * round(avg(y), 2)` now refuses the setting.
 - **Tests.** `FormerObjectRightsTest.excludedSourceTurnsOffNoFilterOfAView`, which expected the clamp at zero to pass and now expects its refusal, and `definitions/excluded_source_disables_shifted_mask.py`.

@@ -253,7 +253,7 @@ class FormerObjectRightsTest extends ServerTestBase {
             SELECT least(sum(id), 100) FROM customer GROUP BY id % 2|true
             SELECT CASE WHEN sum(id) < 100 THEN sum(id) END FROM customer GROUP BY id % 2|true
             SELECT sum(n) FILTER (WHERE n < 100) FROM (SELECT id, sum(id) AS n FROM customer GROUP BY 1) t GROUP BY id % 2|true
-            SELECT to_char(sum(id), '999'), sqrt(sum(id)) AS root, count(*) > 1 AS is_shared, max(id) IS NULL AS is_empty, sum(id)::text AS label FROM customer GROUP BY id|false
+            SELECT to_char(max(to_timestamp(id)), 'YYYY'), sqrt(sum(id)) AS root, count(*) > 1 AS is_shared, max(id) IS NULL AS is_empty, sum(id)::text AS label FROM customer GROUP BY id|false
             SELECT array_to_string(array_agg(id), ','), cardinality(array_agg(id)), upper(max(id::text)), date_trunc('day', max(to_timestamp(id))) FROM customer GROUP BY id|false
             SELECT CASE WHEN max(id) BETWEEN 1 AND 9 THEN 'low' ELSE 'high' END, CASE rank() OVER (ORDER BY id) WHEN 1 THEN 'first' END AS label FROM customer GROUP BY id|false
             SELECT CASE WHEN sum(id) - 100 < 0 THEN sum(id) END FROM customer GROUP BY id % 2|true
@@ -269,7 +269,18 @@ class FormerObjectRightsTest extends ServerTestBase {
             SELECT sum(id) / greatest(sum(id), 1) FROM customer GROUP BY id % 2|true
             SELECT max(id) / nullif(greatest(sum(id) * -1 + 100, 0), 0) FROM customer GROUP BY id % 2|true
             SELECT sum(id) / (SELECT count(*) FROM staff), CASE WHEN sum(id) IS NULL THEN 0 ELSE sum(id) END AS total, CASE WHEN count(*) > 0 THEN count(*) END AS size FROM customer GROUP BY id|false
-            SELECT sum(id) / greatest(count(*), 1) AS a, max(id)::numeric / greatest(sum(id), 1) AS b, max(id) / coalesce(nullif(sum(id), 0), 1) AS c, max(id) / (sum(id) + 0.001) AS d FROM customer GROUP BY id|false
+            SELECT sum(id) / greatest(count(*), 1) AS a, max(id)::numeric / greatest(sum(id), 1) AS b, max(id) / coalesce(nullif(sum(id), 0), 1) AS c, max(id) / (sum(id) + 1) AS d FROM customer GROUP BY id|false
+            SELECT to_char(sum(id), '999') FROM customer GROUP BY id % 2|true
+            SELECT round(sum(id) / (count(*) FILTER (WHERE id < 0) + 0.001), -3) FROM customer GROUP BY id % 2|true
+            SELECT sum(id) / greatest(sum(id * 0.01), 1) FROM customer GROUP BY id % 2|true
+            SELECT sum(id) / greatest(sum(part), 1) FROM (SELECT id, id / 100.0 AS part FROM customer) c GROUP BY id % 2|true
+            SELECT sum(id) / coalesce(sum(1000) FILTER (WHERE id < 0), 1) FROM customer GROUP BY id % 2|true
+            SELECT total / weight FROM (SELECT sum(id) AS total, 1 + 1000 * count(*) AS weight FROM customer GROUP BY id % 2) c|true
+            SELECT sum(id) * sum(CASE WHEN id > 0 THEN 1 ELSE -1 END) FROM customer GROUP BY id % 2|true
+            SELECT id + nullif(sum(id - 2) OVER (), 0) FROM customer|true
+            WITH v AS (SELECT id, 1 AS vote FROM customer UNION ALL SELECT id, -1 FROM opt_out) SELECT sum(id) / nullif(sum(vote), 0) FROM v GROUP BY id|true
+            SELECT sum(id - 2) / nullif(sum(id * (1 - id) * (1 - id / 100.0) * (1 + id / 100.0)), 0) AS a, 2 * sum(-id) AS b, max(id) / greatest(sum(CASE WHEN id > 5 THEN 1 ELSE 0 END), 1) AS c FROM customer GROUP BY id|false
+            SELECT max(id) / nullif(coalesce(sum(id * 1.1), 0), 0) AS a, max(id) / nullif(sum(current_date - to_timestamp(id)::date), 0) AS b, sum(id) * (1 + avg(id) / 100) AS c FROM customer GROUP BY id|false
             SELECT round(100 * abs(sum(id) - count(*)) / nullif(abs(avg(id)), 0), 1), greatest(count(*), 5), count(*) * (1 + avg(id)) * 1.2 AS a, round(sum(id), 2) + round(avg(id), 2) AS b FROM customer GROUP BY id|false
             SELECT max(id) / avg(id)::float8 AS a, max(id) / nullif(sum(id) / 1000.0, 0) AS b, CASE WHEN sum(id) <> 0 THEN sum(id) END AS c, concat(id, abs(min(id))) FROM customer GROUP BY id|false
             SELECT array_agg(c.id ORDER BY o.id), max(CASE WHEN o.id = 1 THEN c.id::text END) FROM customer c, opt_out o GROUP BY c.id % 2|false

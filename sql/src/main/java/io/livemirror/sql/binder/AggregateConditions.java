@@ -9,6 +9,7 @@ import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.expression.Literals;
 import io.livemirror.sql.ast.Query.SetOperator;
+import io.livemirror.sql.binder.ValueWeights.Weight;
 import io.livemirror.sql.logical.AggregateInvocation;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.LogicalNode;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +59,6 @@ final class AggregateConditions {
             "div",
             "%",
             "mod",
-            "to_char",
             "to_timestamp",
             "date",
             "date_trunc",
@@ -92,6 +93,7 @@ final class AggregateConditions {
 
     private static final Value CONSTANT = new Value(Form.TOTAL, Set.of(), Set.of());
 
+    private final ValueWeights weights;
     private final Map<Integer, Value> valuesByColumnId = new HashMap<>();
     private final Map<Integer, List<Value>> valuesByCteId = new HashMap<>();
     private final Set<Expression> countColumns = new HashSet<>();
@@ -136,11 +138,13 @@ final class AggregateConditions {
         }
     }
 
-    private AggregateConditions() {}
+    private AggregateConditions(LogicalNode plan) {
+        weights = new ValueWeights(plan);
+    }
 
     /** Returns the nodes that compute such results. */
     static Set<LogicalNode> findDecidingNodes(BoundQuery view) {
-        AggregateConditions conditions = new AggregateConditions();
+        AggregateConditions conditions = new AggregateConditions(view.plan());
         conditions.visitNode(view.plan());
         view.columns().forEach(column -> conditions.deriveValue(column.value()));
         return conditions.decidingNodes;
@@ -271,6 +275,9 @@ final class AggregateConditions {
                         .filter(operand -> !operand.variables.isEmpty())
                         .count()
                 == 1;
+        if (hasMaskingWeight(expression, operands, hasOneVariableOperand)) {
+            decidingNodes.addAll(merged.nodes);
+        }
         Form form = hasOneVariableOperand ? findScaledForm(expression, operands, merged.form) : null;
         if (form != null) {
             boolean isAbsoluteValue = isCall(expression, "abs");
@@ -290,6 +297,19 @@ final class AggregateConditions {
             decidingNodes.addAll(merged.nodes);
         }
         return applyFunction(operands);
+    }
+
+    /** Returns whether the view weights an aggregate so that more rows can make a factor zero, a value null or a divisor dominant. */
+    private boolean hasMaskingWeight(Expression expression, List<Value> operands, boolean hasOneVariableOperand) {
+        List<Expression> children = Expressions.getChildren(expression);
+        BiPredicate<Integer, Weight> reachesWeight =
+                (index, weight) -> !operands.get(index).nodes.isEmpty()
+                        && weights.findWeight(children.get(index)).compareTo(weight) >= 0;
+        return (isCall(expression, "/") && reachesWeight.test(1, Weight.UNEVEN))
+                || (isCall(expression, "nullif") && reachesWeight.test(0, Weight.SIGNED))
+                || (isCall(expression, "*")
+                        && !hasOneVariableOperand
+                        && (reachesWeight.test(0, Weight.SIGNED) || reachesWeight.test(1, Weight.SIGNED)));
     }
 
     /** A divisor's guard against zero hides no value of another dividend. */
@@ -314,7 +334,8 @@ final class AggregateConditions {
             case Expression.Call call ->
                 hasOneVariableOperand
                         && (UNIFORM_FUNCTION_NAMES.contains(call.name())
-                                || COMBINING_FUNCTION_NAMES.contains(call.name()));
+                                || COMBINING_FUNCTION_NAMES.contains(call.name())
+                                || isFormattedTime(call));
             case Expression.And _, Expression.Or _, Expression.Not _, Expression.IsNull _ -> true;
             case Expression.Comparison comparison -> isScalar(comparison.left());
             case Expression.InList list -> isScalar(list.operand());
@@ -327,6 +348,15 @@ final class AggregateConditions {
                                 result.variables.isEmpty() || (result.isSafeFactor() && testsOnlyForZero(choice)));
             default -> false;
         };
+    }
+
+    /** A number's pattern has a threshold instead, above which it prints no digit. */
+    private static boolean isFormattedTime(Expression.Call call) {
+        return call.name().equals("to_char") && !isNumber(call.arguments().getFirst());
+    }
+
+    static boolean isNumber(Expression value) {
+        return value.type().kind().getCategory() == 'N';
     }
 
     /** A text, an array or a document can hold the values of several rows. */
@@ -395,7 +425,7 @@ final class AggregateConditions {
                 && (cast.type().kind().isInteger() || cast.type().precision() != DataType.UNSPECIFIED);
     }
 
-    private static Expression removeExactCasts(Expression expression) {
+    static Expression removeExactCasts(Expression expression) {
         return expression instanceof Expression.Cast cast && isScalar(cast) && !isRounding(cast)
                 ? removeExactCasts(cast.operand())
                 : expression;
@@ -407,7 +437,7 @@ final class AggregateConditions {
                 || Expressions.getChildren(constant).stream().anyMatch(AggregateConditions::canBeNegative);
     }
 
-    private static boolean isCall(Expression expression, String functionName) {
+    static boolean isCall(Expression expression, String functionName) {
         return expression instanceof Expression.Call call && call.name().equals(functionName);
     }
 
@@ -428,11 +458,11 @@ final class AggregateConditions {
         };
     }
 
-    private static boolean isZero(Expression expression) {
+    static boolean isZero(Expression expression) {
         return isLiteral(expression, "0(\\.0*)?");
     }
 
-    private static boolean isLiteral(Expression expression, String pattern) {
+    static boolean isLiteral(Expression expression, String pattern) {
         return expression instanceof Expression.Cast cast
                 ? isLiteral(cast.operand(), pattern)
                 : expression instanceof Literal literal
