@@ -9,7 +9,7 @@ A request with an id continues for 25 s after its last connection or duplicate, 
 
 **Rejected.** Writing blanks ahead of the response would fix its status before the outcome is known. `/proc/net/tcp` lists all of a host's sockets on each check. Another HTTP server was too large a change.
 
-**Cost.** `bin/jvm.options` opens `sun.net.httpserver`, so a new JDK needs the tests below. A client that shuts down its output after the request counts as disconnected, as on the SQL port.
+**Cost.** `bin/jvm.options` opens `sun.net.httpserver`, so a new JDK needs the tests below. It also ended the query of [a half-closed connection](client40-half-closed-http-connection.md).
 Requests that are pipelined behind a script of over a second are discarded, and its response closes the connection.
 
 **Tests.** `clients/http_query_outlives_client.py`, which fails on 0.5.0, `SecureDeploymentTest.httpQueryStopsOnlyIfItsClientDisconnects` for TLS, and `RequestDeduplicatorTest`.

@@ -4,11 +4,13 @@
 disconnect, pipelined: the client closes its connection, in the second case after it has sent a further request.
 request_id: the query continues while duplicates ask for its response, and stops after the last one.
 connected: a long query answers a client that stays, and its connection takes another request.
-With --control the client cancels its query before it disconnects.
+half_closed: a long query answers a client that has closed only its sending side, with the status of its outcome.
+With --control the client cancels its query before it disconnects, and half_closed keeps its sending side open.
 """
 
 import http.client
 import json
+import socket
 import sys
 import time
 from contextlib import closing
@@ -31,7 +33,26 @@ def post_request(connection: http.client.HTTPConnection, path: str, body: str, h
     return json.load(connection.getresponse())
 
 
+def check_half_closed(cluster: Cluster, is_control: bool) -> str | None:
+    outcomes = []
+    for sql in ("SELECT 7 FROM pg_sleep(3.5)", "SELECT 7 FROM pg_sleep(1.5); TABLE missing"):
+        responses = []
+        for closes_output in (False, not is_control):
+            with open_connection(cluster) as connection:
+                connection.request("POST", "/api/query", json.dumps({"sql": sql}))
+                if closes_output:
+                    connection.sock.shutdown(socket.SHUT_WR)
+                response = connection.getresponse()
+                body = json.load(response)
+                responses.append((response.status, [result["rows"] for result in body.get("results", [])], body.get("error")))
+        if responses[0] != responses[1] or responses[0][1] != [[["7"]]]:
+            outcomes.append(f"expected {responses[0]}, got {responses[1]}")
+    return "; ".join(outcomes) or None
+
+
 def check_case(cluster: Cluster, name: str, is_control: bool) -> str | None:
+    if name == "half_closed":
+        return check_half_closed(cluster, is_control)
     queries = f"system.queries WHERE application_name = '{name}'"
     body = json.dumps({"sql": "SELECT pg_sleep(600)", "application_name": name})
 
@@ -65,7 +86,7 @@ def check_case(cluster: Cluster, name: str, is_control: bool) -> str | None:
 
 
 def main() -> tuple[bool, str]:
-    arguments = parse_arguments(__doc__, ["disconnect", "pipelined", "request_id", "connected"])
+    arguments = parse_arguments(__doc__, ["disconnect", "pipelined", "request_id", "connected", "half_closed"])
     with start_cluster() as cluster:
         return run_cases(arguments.case, lambda name: check_case(cluster, name, arguments.control))
 

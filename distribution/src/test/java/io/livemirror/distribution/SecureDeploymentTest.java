@@ -153,6 +153,21 @@ class SecureDeploymentTest {
     }
 
     @Test
+    void httpQueryAnswersAClientThatHasClosedOnlyItsOutput() throws IOException {
+        String body = "{\"sql\":\"SELECT 7 FROM pg_sleep(3.5)\"}";
+        try (Socket socket = connectTls(basePort + 2)) {
+            socket.getOutputStream()
+                    .write("POST /api/query HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n%s"
+                            .formatted(formatAuthorization("analyst", "analyst-secret"), body.length(), body)
+                            .getBytes(UTF_8));
+            socket.shutdownOutput();
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 200 OK\r\n")
+                    .contains("\"rows\":[[\"7\"]]");
+        }
+    }
+
+    @Test
     void httpRefusesOtherSites() throws IOException {
         String analyst = formatAuthorization("analyst", "analyst-secret");
         assertThat(sendHttp("GET /", analyst + "\r\nOrigin: https://localhost", ""))

@@ -91,12 +91,12 @@ public final class HttpListener implements AutoCloseable {
         try (exchange) {
             DisconnectionProbe probe = new DisconnectionProbe(exchange);
             HttpResponse response = createResponse(exchange, probe::checkDisconnected);
-            if (!probe.stopChecks()) {
-                exchange.getResponseHeaders().set("Connection", "close");
-            }
             // An interrupt closes the connection. The JDK's own response timeout would also count a query's time.
             var _ = timeout.completeOnTimeout(true, TRANSFER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .thenRun(Thread.currentThread()::interrupt);
+            if (!probe.stopChecks()) {
+                exchange.getResponseHeaders().set("Connection", "close");
+            }
             Headers headers = exchange.getResponseHeaders();
             headers.set("Content-Type", response.contentType());
             headers.set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'");
