@@ -15,9 +15,4 @@
 
 **Tests.** `SetConfigTest.readsSettingsInTheOrderOfEvaluation`, and `sql/side_effects_differ_from_postgres.py --case limit --case uncorrelated`.
 
-## Open: QUERY31
-
-The script's case `join` shows what is left. In each, the effect is in the second input of a join or in a `WITH` query, which runs to its end before the first row is joined:
-a correlated subquery below a set-returning function or a filter, one of several set-returning functions, an `IN` subquery on rows or arrays, and a `WITH` query that no row reads.
-
-The fix above was run on these and does not reach them. They need the subquery to run once per row, and `WITH` queries that start on their first read. Neither was tried.
+[QUERY31](query31-side-effects-in-joins.md) covers effects in a join's second input and in `WITH` queries.

@@ -35,12 +35,20 @@ STATEMENTS = {
         "SELECT DISTINCT ON (n % 3) n, generate_series(1, 2), generate_series(1, 3) FROM item ORDER BY n % 3, n",
         "SELECT DISTINCT ON (n % 3) n, generate_series(1, 2) AS g FROM item ORDER BY n % 3, n, g DESC",
     ],
-    "join": [
+    "per_row": [
         f"SELECT unnest(ARRAY[{SUBQUERY}]) FROM generate_series(2, 9) n LIMIT 2",
         f"SELECT v FROM (SELECT {SUBQUERY} AS v FROM generate_series(2, 9) n) q WHERE v > '3' LIMIT 2",
         "SELECT unnest(ARRAY[effect[n]]), generate_series(1, 2) FROM generate_series(2, 9) n ORDER BY n LIMIT 3",
         "SELECT (n, n::text) IN (SELECT 2, effect[2]) FROM generate_series(2, 9) n WHERE n > 100",
         "WITH c AS (SELECT effect[7] AS v) SELECT (SELECT v FROM c) FROM generate_series(2, 9) n WHERE n > 100",
+        "WITH c AS (SELECT n, effect[n] AS v FROM item ORDER BY n DESC) SELECT * FROM c LIMIT 2",
+        "SELECT unnest(ARRAY[effect[n]]), generate_series(1, 2) FROM item ORDER BY n % 100, n DESC LIMIT 5 OFFSET 3000",
+        "SELECT count(DISTINCT r) FROM (SELECT unnest(ARRAY[gen_random_uuid()]) r, generate_series(1, 2) FROM item WHERE n < 9) q",
+    ],
+    "join": [
+        f"SELECT unnest(ARRAY[{SUBQUERY}]) FROM item WHERE n < 10 ORDER BY n DESC LIMIT 2",
+        "SELECT (SELECT effect[m] FROM generate_series(2, 9) m WHERE m >= n ORDER BY m LIMIT 1) FROM generate_series(2, 3) n",
+        "WITH c AS (SELECT effect[7] AS v) SELECT (SELECT v FROM c WHERE v = n::text) FROM generate_series(2, 9) n WHERE n > 100",
     ],
 }
 

@@ -84,6 +84,16 @@ class SetConfigTest extends ServerTestBase {
                 SELECT CASE WHEN n > 1 THEN (SELECT pg_cancel_backend(pg_backend_pid())) END FROM generate_series(1, 1) n -> null -> 1
                 SELECT DISTINCT ON (n / 2) n, generate_series(1, 2) FROM generate_series(2, 5) n ORDER BY n / 2, n -> 2|1;2|2;4|1;4|2 -> 1
                 SELECT DISTINCT ON (n / 2) n, generate_series(1, 2) g FROM generate_series(2, 5) n ORDER BY n / 2, n, g DESC -> 2|2;4|2 -> 1
+                SELECT unnest(ARRAY[(SELECT max(set_config('a.b', m::text, true)) FROM generate_series(2, 9) m WHERE m = n)]) FROM generate_series(2, 9) n LIMIT 2 -> 2;3 -> 3
+                SELECT n FROM generate_series(2, 9) n WHERE (SELECT max(set_config('a.b', m::text, true)) FROM generate_series(2, 9) m WHERE m = n) > '3' LIMIT 2 -> 4;5 -> 5
+                SELECT unnest(ARRAY[set_config('a.b', n::text, true)]), generate_series(1, 2) FROM generate_series(2, 9) n ORDER BY n DESC LIMIT 3 -> 9|1;null|2;8|1 -> 8
+                SELECT count(DISTINCT r) FROM (SELECT unnest(ARRAY[gen_random_uuid()]) r, generate_series(1, 2) FROM generate_series(1, 5)) q -> 5 -> 1
+                SELECT count(*) FROM generate_series(2, 9) n WHERE n > 9 AND (n, n::text) IN (SELECT 2, set_config('a.b', '2', true)) -> 0 -> 1
+                SELECT n FROM generate_series(2, 9) n WHERE (n, n::text) IN (SELECT m, set_config('a.b', m::text, true) FROM generate_series(9, 10) m) -> 9 -> 10
+                WITH c AS (SELECT set_config('a.b', '2', true)) SELECT CASE WHEN n > 1 THEN (TABLE c) END FROM generate_series(1, 1) n -> null -> 1
+                WITH c AS (SELECT set_config('a.b', n::text, true) v FROM generate_series(2, 9) n) SELECT v FROM c WHERE v > '3' LIMIT 2 -> 4;5 -> 5
+                WITH c AS (SELECT set_config('a.b', '2', true) v) SELECT count(*) FROM c WHERE v IN (SELECT n::text FROM generate_series(1, 0) n) -> 0 -> 2
+                WITH c AS (SELECT set_config('a.b', '2', true) v), d AS (SELECT set_config('a.b', '3', true) w) SELECT v, w FROM c, d -> 2|3 -> 3
                 """.lines().toList();
         SoftAssertions assertions = new SoftAssertions();
         for (String line : lines) {

@@ -12,6 +12,7 @@ import io.livemirror.execution.operator.OperatorContext;
 import io.livemirror.execution.operator.RowBuffer;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.StreamingSink;
+import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNode.RecursiveUnion;
 import io.livemirror.execution.plan.PlanNode.With;
 import io.livemirror.execution.plan.PlanNodes;
@@ -27,15 +28,36 @@ final class CteExecution {
 
     static void executeWith(With node, NodeRun run) {
         ExecutionScope scope = run.scope();
+        if (SubqueryExecution.hasSideEffect(node.definition()) && !isJoinInput(node.body(), node.cteId(), false)) {
+            DeferredSubquery<RowBuffer> rows = new DeferredSubquery<>(
+                    run.executor().getRuntime().task(), () -> run.collectRows(node.definition(), run.scope()));
+            run.outputInput(node.body(), scope.withDeferredCte(node.cteId(), rows));
+            return;
+        }
         try {
             scope = scope.withCte(node.cteId(), run.collectRows(node.definition(), scope));
         } catch (LivemirrorException error) {
             if (!SubqueryExecution.isDeferrable(error)) {
                 throw error;
             }
-            scope = scope.withCteError(node.cteId(), error);
+            scope = scope.withDeferredCte(node.cteId(), () -> {
+                throw error;
+            });
         }
         run.outputInput(node.body(), scope);
+    }
+
+    /** A hash join can skip an input and reads its inputs in any order, so their WITH queries run first, as they are defined. */
+    private static boolean isJoinInput(PlanNode node, int cteId, boolean isBelowJoin) {
+        return switch (node) {
+            case PlanNode.CteScan scan -> isBelowJoin && scan.cteId() == cteId;
+            case PlanNode.BindReferences bind -> isJoinInput(bind.body(), cteId, isBelowJoin);
+            case PlanNode.Apply apply -> isJoinInput(apply.input(), cteId, isBelowJoin);
+            default -> {
+                boolean isJoined = isBelowJoin || node instanceof PlanNode.Join;
+                yield PlanNodes.getInputs(node).stream().anyMatch(input -> isJoinInput(input, cteId, isJoined));
+            }
+        };
     }
 
     /** Outputs each iteration before it computes the next, so that a LIMIT can end an unbounded recursion. */

@@ -2,30 +2,28 @@ package io.livemirror.execution.executor;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.thread.ThreadBudget;
-import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.function.ResultArrays;
 import io.livemirror.execution.scheduler.QueryTask;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a subquery inside the first evaluation that needs its values. The task's other threads wait for those, or for its error. */
-final class DeferredSubquery implements Supplier<List<Literal>> {
+final class DeferredSubquery<T> implements Supplier<T> {
     private final QueryTask task;
-    private final Supplier<List<Literal>> subquery;
+    private final Supplier<T> subquery;
     private final AtomicBoolean isRunning = new AtomicBoolean();
-    private volatile @Nullable List<Literal> values;
+    private volatile @Nullable T values;
     private volatile @Nullable LivemirrorException failure;
 
-    DeferredSubquery(QueryTask task, Supplier<List<Literal>> subquery) {
+    DeferredSubquery(QueryTask task, Supplier<T> subquery) {
         this.task = task;
         this.subquery = subquery;
     }
 
     @Override
-    public List<Literal> get() {
+    public T get() {
         while (values == null) {
             LivemirrorException error = failure;
             if (error != null) {

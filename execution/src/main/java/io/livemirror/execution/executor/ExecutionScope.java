@@ -1,6 +1,5 @@
 package io.livemirror.execution.executor;
 
-import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.execution.expression.ConstantFolder;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.expression.Expression;
@@ -18,13 +17,14 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the enclosing plan nodes have bound for a subtree. Immutable.
  *
  * @param sessionContext folds parameters and stable functions; null in a fragment, where they are already folded
- * @param cteErrors the error of each WITH query that has failed, which only a scan of it raises
+ * @param deferredCtes the WITH queries whose side effect or error only a scan causes
  * @param sharedJoins joins whose tables are already built, by the identity of their nodes
  */
 record ExecutionScope(
@@ -32,30 +32,27 @@ record ExecutionScope(
         List<PinnedSource> sources,
         Map<Integer, Expression> references,
         Map<Integer, RowBuffer> ctes,
-        Map<Integer, LivemirrorException> cteErrors,
+        Map<Integer, Supplier<RowBuffer>> deferredCtes,
         IdentityHashMap<Join, HashJoin> sharedJoins) {
     ExecutionScope withSource(PinnedSource source, IdentityHashMap<Join, HashJoin> joins) {
-        return new ExecutionScope(sessionContext, List.of(source), references, ctes, cteErrors, joins);
+        return new ExecutionScope(sessionContext, List.of(source), references, ctes, deferredCtes, joins);
     }
 
     ExecutionScope withCte(int cteId, RowBuffer rows) {
         Map<Integer, RowBuffer> extended = new HashMap<>(ctes);
         extended.put(cteId, rows);
-        return new ExecutionScope(sessionContext, sources, references, extended, cteErrors, sharedJoins);
+        return new ExecutionScope(sessionContext, sources, references, extended, deferredCtes, sharedJoins);
     }
 
-    ExecutionScope withCteError(int cteId, LivemirrorException error) {
-        Map<Integer, LivemirrorException> extended = new HashMap<>(cteErrors);
-        extended.put(cteId, error);
+    ExecutionScope withDeferredCte(int cteId, Supplier<RowBuffer> rows) {
+        Map<Integer, Supplier<RowBuffer>> extended = new HashMap<>(deferredCtes);
+        extended.put(cteId, rows);
         return new ExecutionScope(sessionContext, sources, references, ctes, extended, sharedJoins);
     }
 
     RowBuffer getCte(int cteId) {
-        LivemirrorException error = cteErrors.get(cteId);
-        if (error != null) {
-            throw error;
-        }
-        return Objects.requireNonNull(ctes.get(cteId));
+        Supplier<RowBuffer> deferred = deferredCtes.get(cteId);
+        return deferred != null ? deferred.get() : Objects.requireNonNull(ctes.get(cteId));
     }
 
     ExecutionScope withReferences(List<Integer> referenceIds, List<? extends Expression> values) {
@@ -63,7 +60,7 @@ record ExecutionScope(
         for (int index = 0; index < values.size(); index++) {
             extended.put(referenceIds.get(index), values.get(index));
         }
-        return new ExecutionScope(sessionContext, sources, extended, ctes, cteErrors, sharedJoins);
+        return new ExecutionScope(sessionContext, sources, extended, ctes, deferredCtes, sharedJoins);
     }
 
     /** Replaces the parameters, stable functions and bound outer references of {@code expression} with literals. */

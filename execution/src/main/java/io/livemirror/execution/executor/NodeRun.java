@@ -5,6 +5,7 @@ import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.expression.Evaluator;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionCompiler;
+import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.ColumnFilter;
 import io.livemirror.execution.operator.MorselSource;
@@ -40,8 +41,9 @@ record NodeRun(
             List<ColumnFilter> inputFilters,
             List<Expression> expressions,
             UnaryOperator<BatchSink> sinkWrapper) {
-        SingleRowInput rows =
-                new SingleRowInput(expressions, executor.getRuntime().task());
+        SingleRowInput rows = new SingleRowInput(
+                () -> expressions.stream().anyMatch(ExpressionProperties::hasSideEffect),
+                executor.getRuntime().task());
         streamInput(input, inputFilters, output -> rows.wrapSink(sinkWrapper.apply(output)));
     }
 

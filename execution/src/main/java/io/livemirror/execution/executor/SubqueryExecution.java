@@ -60,7 +60,14 @@ final class SubqueryExecution extends StreamingSink {
     }
 
     static void executeApply(Apply node, NodeRun run) {
-        run.streamInput(node.input(), List.of(), output -> new SubqueryExecution(node, run, output));
+        SingleRowInput rows = new SingleRowInput(
+                () -> hasSideEffect(node.subquery()),
+                run.executor().getRuntime().task());
+        run.streamInput(node.input(), List.of(), output -> rows.wrapSink(new SubqueryExecution(node, run, output)));
+    }
+
+    static boolean hasSideEffect(PlanNode plan) {
+        return PlanRewriter.containsExpression(plan, ExpressionProperties::isSideEffectNode);
     }
 
     /**
@@ -68,7 +75,7 @@ final class SubqueryExecution extends StreamingSink {
      * node, and whose message identifies the subquery.
      */
     static void executeBind(BindReferences node, NodeRun run) {
-        if (PlanRewriter.containsExpression(node.subquery(), ExpressionProperties::isSideEffectNode)) {
+        if (hasSideEffect(node.subquery())) {
             executeDeferred(node, run);
             return;
         }
@@ -110,7 +117,7 @@ final class SubqueryExecution extends StreamingSink {
                 .getEvaluationContext()
                 .getService(DeferredEffects.class)
                 .runWithSubquery(
-                        new DeferredSubquery(run.executor().getRuntime().task(), () -> fetchValues(node, run)),
+                        new DeferredSubquery<>(run.executor().getRuntime().task(), () -> fetchValues(node, run)),
                         PlanNodes.getOutputTypes(node.subquery())
                                 .subList(0, node.referenceIds().size()),
                         values ->

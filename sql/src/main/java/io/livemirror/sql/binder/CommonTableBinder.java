@@ -4,8 +4,10 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Coercions;
+import io.livemirror.execution.expression.DeferredEffects;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.ast.Query;
 import io.livemirror.sql.ast.Query.SetOperator;
 import io.livemirror.sql.logical.Assignment;
@@ -63,7 +65,14 @@ final class CommonTableBinder {
             With operator = new With(context.allocator.allocateId(), List.copyOf(values), table.materialized());
             wrappers.add(body -> LogicalNode.of(operator, definition.plan().addColumns(assignments), body));
             scope = scope.addCommonTable(
-                    table.name(), describeTable(operator.cteId(), table, definition.columns(), values, ordering));
+                    table.name(),
+                    describeTable(
+                            operator.cteId(),
+                            table,
+                            definition.columns(),
+                            values,
+                            ordering,
+                            definition.plan().hasSideEffect()));
         }
         BoundQuery body = bodyBinder.apply(scope);
         LogicalNode plan = body.plan();
@@ -82,6 +91,10 @@ final class CommonTableBinder {
                 .map(key -> key.withValue(columns.get(table.values().indexOf(key.value()))))
                 .toList();
         LogicalNode scan = LogicalNode.of(new CteScan(table.cteId(), columns));
+        if (table.hasSideEffect()) {
+            // The first scan runs the definition, so a subquery with one needs the same guards.
+            scan = scan.addFilter(List.of(DeferredEffects.attachEffects(Literal.TRUE)));
+        }
         return new BoundQuery(
                 keys.isEmpty() ? scan : LogicalNode.of(new Sort(keys), scan),
                 QueryBinder.nameColumns(
@@ -94,9 +107,14 @@ final class CommonTableBinder {
             Query.CommonTable table,
             List<NamedColumn> columns,
             List<Expression> values,
-            List<OrderKey> ordering) {
+            List<OrderKey> ordering,
+            boolean hasSideEffect) {
         return new Scope.CommonTable(
-                cteId, NamedColumn.renameColumns(table.name(), columns, table.columnNames()), values, ordering);
+                cteId,
+                NamedColumn.renameColumns(table.name(), columns, table.columnNames()),
+                values,
+                ordering,
+                hasSideEffect);
     }
 
     private BoundQuery bindRecursive(Query.CommonTable table, Scope scope) {
@@ -127,7 +145,7 @@ final class CommonTableBinder {
         BoundQuery step = queries.bindQuery(
                 union.operands().getLast(),
                 scope.addCommonTable(
-                        table.name(), describeTable(cteId, table, outputs, List.copyOf(columns), List.of())),
+                        table.name(), describeTable(cteId, table, outputs, List.copyOf(columns), List.of(), false)),
                 true);
         long referenceCount = step.plan().listOperators().stream()
                 .filter(operator -> operator instanceof CteScan scan && scan.cteId() == cteId)

@@ -111,10 +111,10 @@ final class LimitedSideEffects {
     }
 
     private static boolean joinsSideEffect(LogicalNode node) {
-        return isSubqueryJoin(node) && SubqueryBinder.hasSideEffect(node.getSecondInput());
+        return isSubqueryJoin(node) && node.getSecondInput().hasSideEffect();
     }
 
-    private static LogicalNode replaceInput(LogicalNode node, LogicalNode input) {
+    static LogicalNode replaceInput(LogicalNode node, LogicalNode input) {
         return node.getOperator() instanceof Join
                 ? node.withInputs(input, node.getSecondInput())
                 : node.withInputs(input);

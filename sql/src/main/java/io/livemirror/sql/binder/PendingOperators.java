@@ -2,11 +2,13 @@ package io.livemirror.sql.binder;
 
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.DeferredEffects;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.logical.Assignment;
 import io.livemirror.sql.logical.ColumnAllocator;
@@ -218,13 +220,28 @@ final class PendingOperators {
         if (functions.size() <= 1) {
             return functions.isEmpty() ? plan : LogicalNode.of(functions.getFirst(), plan);
         }
-        BoundQuery rows = pairFunctionRows(functions);
-        return LogicalNode.of(new Join(JoinType.INNER, List.of()), plan, rows.plan());
+        Join join = new Join(JoinType.INNER, List.of());
+        List<Expression> calls = functions.stream().map(TableFunction::call).toList();
+        if (calls.stream().noneMatch(ExpressionProperties::isVolatile)) {
+            return LogicalNode.of(join, plan, pairFunctionRows(functions).plan());
+        }
+        // A volatile call runs for each row, so the join must be dependent even if no argument reads a column.
+        Assignment hasRow = allocator.createAssignment(Literal.TRUE);
+        Expression marker = calls.stream().anyMatch(ExpressionProperties::hasSideEffect)
+                ? DeferredEffects.attachEffects(hasRow.column())
+                : hasRow.column();
+        BoundQuery rows =
+                pairFunctionRows(functions, LogicalNode.createEmptyRow().addFilter(List.of(marker)));
+        return LogicalNode.of(join, plan.addColumns(List.of(hasRow)), rows.plan());
     }
 
     /** Pairs the rows of {@code functions} by ordinal, padded with nulls. The result's one column is the ordinal. */
     BoundQuery pairFunctionRows(List<TableFunction> functions) {
-        LogicalNode plan = LogicalNode.of(functions.getFirst(), LogicalNode.createEmptyRow());
+        return pairFunctionRows(functions, LogicalNode.createEmptyRow());
+    }
+
+    private BoundQuery pairFunctionRows(List<TableFunction> functions, LogicalNode firstInput) {
+        LogicalNode plan = LogicalNode.of(functions.getFirst(), firstInput);
         Expression ordinal = Objects.requireNonNull(functions.getFirst().ordinality());
         for (TableFunction function : functions.subList(1, functions.size())) {
             Expression nextOrdinal = Objects.requireNonNull(function.ordinality());

@@ -20,7 +20,7 @@ record Scope(
         @Nullable Scope parent, List<Range> ranges, List<NamedColumn> columns, Map<String, CommonTable> commonTables) {
     static final Scope EMPTY = new Scope(null, List.of(), List.of(), Map.of());
 
-    private static final CommonTable LATER_TABLE = new CommonTable(-1, List.of(), List.of(), List.of());
+    private static final CommonTable LATER_TABLE = new CommonTable(-1, List.of(), List.of(), List.of(), false);
 
     /**
      * A FROM item.
@@ -45,7 +45,12 @@ record Scope(
      *
      * @param values its outputs, and then its other sort keys
      */
-    record CommonTable(int cteId, List<NamedColumn> columns, List<Expression> values, List<OrderKey> ordering) {}
+    record CommonTable(
+            int cteId,
+            List<NamedColumn> columns,
+            List<Expression> values,
+            List<OrderKey> ordering,
+            boolean hasSideEffect) {}
 
     Scope createChild(List<Range> childRanges, List<NamedColumn> childColumns) {
         return new Scope(this, childRanges, childColumns, Map.of());

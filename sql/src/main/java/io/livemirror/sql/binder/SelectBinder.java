@@ -236,7 +236,8 @@ final class SelectBinder {
         if (results.intersects(findKeyColumns(assignments))) {
             return false;
         }
-        plan = plan.withInputs(
+        plan = LimitedSideEffects.replaceInput(
+                        plan,
                         LogicalNode.of(new Sort(orderKeys), plan.getInput().addColumns(keyAssignments)))
                 .addColumns(assignments.stream()
                         .filter(each -> !keys.contains(each.column()))

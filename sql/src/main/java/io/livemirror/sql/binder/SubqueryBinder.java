@@ -10,7 +10,6 @@ import io.livemirror.execution.expression.ComparisonOperator;
 import io.livemirror.execution.expression.DeferredEffects;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
-import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.ExpressionResolver;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.expression.Literal;
@@ -57,11 +56,7 @@ final class SubqueryBinder {
 
     /** As in PostgreSQL, a select list evaluates such a subquery even if nothing reads its {@code result}. */
     private static Expression keepSideEffects(LogicalNode plan, Expression result) {
-        return hasSideEffect(plan) ? DeferredEffects.attachEffects(result) : result;
-    }
-
-    static boolean hasSideEffect(LogicalNode plan) {
-        return plan.listExpressions().stream().anyMatch(ExpressionProperties::hasSideEffect);
+        return plan.hasSideEffect() ? DeferredEffects.attachEffects(result) : result;
     }
 
     Expression bindComparison(ExpressionNode.SubqueryComparison comparison) {
@@ -75,7 +70,7 @@ final class SubqueryBinder {
         // A join would not defer its side effects.
         boolean needsArray = operands.size() == 1
                 && getOnlyColumn(query).type().kind() != TypeKind.ARRAY
-                && hasSideEffect(query.plan())
+                && query.plan().hasSideEffect()
                 && query.plan().getFreeColumns().isEmpty();
         if (comparison.symbol().equals(comparison.isAll() ? "<>" : "=") && !needsArray) {
             List<Expression> tests = RowComparisons.compareFields(

@@ -24,6 +24,7 @@ import io.livemirror.sql.logical.LogicalOperator.With;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable operator with its inputs. Nodes are equal only by identity. */
@@ -215,9 +216,29 @@ public final class LogicalNode {
                 && compute.assignments().stream().anyMatch(each -> ExpressionProperties.hasSideEffect(each.value()));
     }
 
-    /** Returns whether this node is a set-returning function whose arguments have a side effect. */
+    /** Returns whether this node is a set-returning function, or several paired ones, whose arguments have a side effect. */
     public boolean expandsWithSideEffect() {
-        return operator instanceof TableFunction function && ExpressionProperties.hasSideEffect(function.call());
+        return (operator instanceof TableFunction function && ExpressionProperties.hasSideEffect(function.call()))
+                || pairsWithSideEffect();
+    }
+
+    /**
+     * Returns whether this joins sorted rows whose filter has a side effect for each left row, as a select list's paired functions do.
+     * No rewrite decorrelates such a join, so it keeps the order of its inputs.
+     */
+    public boolean pairsWithSideEffect() {
+        return operator instanceof Join join
+                && join.type() == JoinType.INNER
+                && getSecondInput().operator instanceof Sort
+                && getSecondInput().listOperators().stream()
+                        .flatMap(each -> each instanceof Filter filter ? filter.conjuncts().stream() : Stream.empty())
+                        .anyMatch(conjunct -> ExpressionProperties.hasSideEffect(conjunct)
+                                && getInput().getOutputColumns().isReadBy(conjunct));
+    }
+
+    /** Returns whether an expression of this tree has a side effect. */
+    public boolean hasSideEffect() {
+        return listExpressions().stream().anyMatch(ExpressionProperties::hasSideEffect);
     }
 
     public boolean hasExactlyOneRow() {
@@ -250,7 +271,8 @@ public final class LogicalNode {
             case TableFunction function
             when function.ordinality() != null && getInput().isEmptyRow() ->
                 List.of(OrderKey.createAscending(function.ordinality()));
-            case TableFunction _ when expandsWithSideEffect() -> getInput().findOrdering();
+            case TableFunction _, Join _
+            when expandsWithSideEffect() -> getInput().findOrdering();
             default -> List.of();
         };
     }

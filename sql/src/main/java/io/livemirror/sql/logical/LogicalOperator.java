@@ -1,5 +1,6 @@
 package io.livemirror.sql.logical;
 
+import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expression.OuterReference;
@@ -107,6 +108,9 @@ public sealed interface LogicalOperator {
             implements LogicalOperator {
         /** Passes all rows, and keeps a reader's expressions that can fail away from the rows that a view filters. */
         public static final Limit BARRIER = new Limit(null, null, List.of());
+
+        /** Passes all rows, and keeps all of a reader's conditions from its input, as {@code OFFSET 0} does. */
+        public static final Limit ZERO_OFFSET = new Limit(null, Literal.ofLong(DataType.BIGINT, 0), List.of());
 
         /** Returns the limit if it is a valid constant without an offset or ties, and otherwise null. */
         public @Nullable Literal findPlainCount() {

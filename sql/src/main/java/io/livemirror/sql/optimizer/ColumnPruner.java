@@ -51,6 +51,7 @@ final class ColumnPruner {
             case Limit limit -> isOrderRequired || !limit.equals(Limit.BARRIER);
             case DistinctOn _ -> true;
             case Filter _, Compute _, TableFunction _, With _, BindReference _ -> isOrderRequired;
+            case Join _ -> isOrderRequired && node.pairsWithSideEffect();
             default -> false;
         };
         pruned = pruned.mapInputs(input -> pruneNode(input, inputColumns, isInputOrderRequired));

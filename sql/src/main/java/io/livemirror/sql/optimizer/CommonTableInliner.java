@@ -39,6 +39,10 @@ record CommonTableInliner(ColumnAllocator allocator) {
         long scanCount = node.getSecondInput().listOperators().stream()
                 .filter(operator -> isScanOf(operator, with))
                 .count();
+        if (scanCount == 1 && definition.hasSideEffect() && scansOnce(node.getSecondInput(), with)) {
+            // As in PostgreSQL, a LIMIT of the only reader ends the side effects, and its conditions do not reach them.
+            return replaceScans(node, with, LogicalNode.of(LogicalOperator.Limit.ZERO_OFFSET, definition), false);
+        }
         boolean isRepeatable = definition.listExpressions().stream().noneMatch(ExpressionProperties::isVolatile);
         if (scanCount > 0
                 && (!isRepeatable
@@ -48,10 +52,27 @@ record CommonTableInliner(ColumnAllocator allocator) {
                                         || (with.materialized() == null && isCostlyToRepeat(definition)))))) {
             return node;
         }
+        return replaceScans(node, with, definition, scanCount > 1);
+    }
+
+    private LogicalNode replaceScans(LogicalNode node, With with, LogicalNode definition, boolean needsCopy) {
         return node.getSecondInput()
                 .rewriteBottomUp(each -> isScanOf(each.getOperator(), with)
-                        ? substituteDefinition((CteScan) each.getOperator(), with, definition, scanCount > 1)
+                        ? substituteDefinition((CteScan) each.getOperator(), with, definition, needsCopy)
                         : each);
+    }
+
+    /** Returns whether {@code body} runs a scan of {@code with} once, and outside any join. */
+    private static boolean scansOnce(LogicalNode body, With with) {
+        return switch (body.getOperator()) {
+            case Filter _,
+                    Compute _,
+                    LogicalOperator.Limit _,
+                    LogicalOperator.Sort _,
+                    LogicalOperator.TableFunction _ -> scansOnce(body.getInput(), with);
+            case With _, LogicalOperator.BindReference _ -> scansOnce(body.getSecondInput(), with);
+            case LogicalOperator operator -> isScanOf(operator, with);
+        };
     }
 
     private static boolean isScanOf(LogicalOperator operator, With with) {

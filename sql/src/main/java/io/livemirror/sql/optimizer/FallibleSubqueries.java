@@ -47,11 +47,22 @@ final class FallibleSubqueries {
                 && !join.conjuncts().isEmpty();
         Guard guard = new Guard(isGuarded ? join.conjuncts().getFirst() : Literal.TRUE);
         LogicalNode inner = node.getSecondInput();
+        ColumnSet outerColumns = node.getInput().getOutputColumns();
+        if (join.type() == JoinType.MARK
+                && !isGuarded
+                && !node.isDependentJoin()
+                && !outerColumns.isEmpty()
+                && inner.hasSideEffect()) {
+            // A hash join would run this IN subquery even without an outer row. With one, it runs for all of its own
+            // rows.
+            subqueries.add(new Subquery(outerColumns, findDefinedColumns(inner), Literal.TRUE));
+            return node.withInputs(node.getInput(), LogicalNode.of(Limit.ZERO_OFFSET, inner));
+        }
         if ((isGuarded || node.isDependentJoin()) && Guard.isFallible(inner)) {
             subqueries.add(new Subquery(
                     inner.getFreeColumns()
                             .unite(ColumnSet.of(guard.condition()))
-                            .intersect(node.getInput().getOutputColumns()),
+                            .intersect(outerColumns),
                     findDefinedColumns(inner),
                     guard.condition()));
         }
