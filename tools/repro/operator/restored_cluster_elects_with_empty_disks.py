@@ -2,7 +2,7 @@
 """In a cluster that was once restored, a source continues without `admin recover` after it has lost two disks.
 
 Node 3 stops, and nodes 1 and 2 save three more transactions. Both then lose their disks, and all nodes start. The source must wait, and
-`admin recover` must report the loss. --case recovered begins with a recovery instead of a restore, and --control with neither.
+`admin recover` must report the loss. --case recovered begins with a recovery from a checkpoint instead of a restore, and --control with neither.
 """
 
 import argparse
@@ -24,16 +24,16 @@ def main() -> tuple[bool, str]:
         cluster.memory, cluster.extra_config = "1g", ["checkpoint_interval_seconds = 600"]
         source, = cluster.start_cluster()
         source.insert_rows(300, 100)
+        require(run_backup(cluster)[0] == 0, "the backup failed")
         if not OPTIONS.control:
             source.ingest.kill()
             if OPTIONS.case == "restored":
-                require(run_backup(cluster)[0] == 0, "the backup failed")
                 erase_cluster(cluster)
                 require(run_restore(cluster)[0] == 0, "the restore failed")
                 cluster.start_nodes(1, 2, 3)
             else:
                 cluster.kill_nodes(1, 2, 3)
-                cluster.wipe_nodes(1, 2)
+                cluster.wipe_nodes(1, 2, 3)
                 cluster.start_nodes(1, 2, 3)
                 cluster.wait_for_sql(1, 2, 3)
                 require(cluster.run_admin(1, "recover"), "the first recovery failed")
