@@ -35,6 +35,22 @@ class SenderDefinitionTest {
     }
 
     @Test
+    void twiceWidenedColumnKeepsTheScaleOfItsDeclaredDefault() throws Exception {
+        try (TestCluster cluster = new TestCluster(1, "1g")) {
+            cluster.execute("""
+                    CREATE TABLE item (id int PRIMARY KEY, quantity int DEFAULT 1, price numeric(4,2) DEFAULT 99.99);
+                    CREATE SOURCE shard""");
+            cluster.ingest("shard", formatInsert(1, "item")).requireSuccess();
+            cluster.execute("ALTER TABLE item ALTER quantity TYPE numeric(13,3), ALTER price TYPE numeric(13,3)");
+            cluster.ingest("shard", formatInsert(2, "item")).requireSuccess();
+            cluster.execute("ALTER TABLE item ALTER quantity TYPE numeric, ALTER price TYPE numeric");
+            cluster.ingest("shard", formatInsert(3, "item")).requireSuccess();
+            waitUntil(() -> assertThat(cluster.queryRows("SELECT * FROM item ORDER BY id"))
+                    .containsExactly("1|1.000|99.990", "2|1.000|99.990", "3|1|99.99"));
+        }
+    }
+
+    @Test
     void nameOfTwoTablesIsRefused() throws Exception {
         try (TestCluster cluster = new TestCluster(1, "1g");
                 IngestClient client = cluster.createIngestClient()) {

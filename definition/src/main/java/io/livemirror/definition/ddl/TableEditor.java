@@ -156,6 +156,15 @@ public final class TableEditor {
         unroundedDefaults.put(getColumn(columnName).id(), text);
     }
 
+    /** Keeps the present default for new rows, because a numeric type with a larger scale pads that of the stored rows. */
+    void retainDefaultScale(String columnName) {
+        ColumnSchema column = getColumn(columnName);
+        if (column.defaultText() != null
+                && (column.type().kind().isInteger() || column.type().kind() == TypeKind.NUMERIC)) {
+            unroundedDefaults.putIfAbsent(column.id(), column.defaultText());
+        }
+    }
+
     public void setComputedDefault(String columnName) {
         hasNewComputedDefault |=
                 computedDefaultColumnIds.add(getColumn(columnName).id());

@@ -135,8 +135,14 @@ final class TableStatements {
                 CatalogObjects.reportMissing(SqlState.UNDEFINED_COLUMN, "column", drop.columnName(), true, notices);
             case DropColumn drop -> table.dropColumn(drop.columnName());
             case RenameColumn rename -> table.renameColumn(rename.columnName(), rename.newName());
-            case AlterColumnType change ->
-                table.alterColumnType(change.columnName(), ConstantBinder.resolveType(change.type()));
+            case AlterColumnType change -> {
+                DataType type = ConstantBinder.resolveType(change.type());
+                if (type.kind() == TypeKind.NUMERIC
+                        && editor.getCatalog().features().hasLevel2()) {
+                    table.retainDefaultScale(change.columnName());
+                }
+                table.alterColumnType(change.columnName(), type);
+            }
             case DropNotNull drop -> table.dropNotNull(drop.columnName());
             case DefinitionStatement.SetNotNull _, DefinitionStatement.AddKey _ ->
                 throw LivemirrorException.createUnsupported("adding a constraint to a mirrored table");
