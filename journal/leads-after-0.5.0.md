@@ -27,3 +27,10 @@ None has a script. "Read" means that the case comes from reading the code, and "
 | Queries | A recursive `WITH` below a `LIMIT`, and the condition of an unneeded `LEFT JOIN`, run side effects that PostgreSQL does not. | Seen |
 | Upgrade | With TLS and S3 at a load average of 130, one of 518 queries exceeded 15 s, 22 s after a node's upgrade. No logs were kept. | Seen |
 | Sources | After `FINISH FORCE` has restored a dropped column, a view that followed its backfill fails, and its index is gone. | Read |
+| Clients | `SET livemirror.max_staleness` and a misspelled hint are accepted, and set no limit. `SUBSCRIBE` over HTTP gave no answer in 8 s, instead of a refusal. | Seen |
+| Queries | Comparing a date after the year 294276 with a timestamp fails with `22008`. An unreferenced `WITH` query needs its column privileges. PostgreSQL answers both. | Seen |
+| Sources | `CREATE SOURCE` refuses a column `_source` without naming its table. 46 cascades on MySQL 9.6 counted one anomaly, with equal rows. | Seen |
+| Clients | After an invalid `begin` line, `ingest` adds its closing heartbeat even if the rejected transaction has the same timestamp. | Read |
+| Storage | With a checkpoint each second, a replica logged one as missing although nothing was damaged. A lagging replica may read a superseded manifest in `CheckpointCoordinator.finishRead`. | Seen, read |
+| Restarts | A node that starts during an outage of S3 exits, until its service manager starts it again. | Seen |
+| Recovery | After a put-back, a PostgreSQL connector's state was missing, and MySQL tables needed `RELOAD TABLE` although the binary log was complete. `deleteStatesBefore` follows the log, not the checkpoint. A view fails until it is replaced if a backfill lies between a backup and `RESUME`. | Seen, read |
