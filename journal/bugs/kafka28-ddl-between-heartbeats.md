@@ -42,4 +42,15 @@ Queries avoid the table's snapshots up to the count. `SnapshotRefusals` undoes t
 Without the limit, each daily partition would read the whole table, while the next `CREATE TABLE ... PARTITION OF` waits for that lock and the application waits behind it.
 A count of the new partition alone proves nothing, because a record does not name its partition.
 
+**A reverted attempt**, the commit "Compare a new partition's count with the mirror's rows in its bounds". The heartbeat sent the new partition's count and `pg_get_partition_constraintdef`, and the table failed if the mirror had more rows within that constraint.
+
+| Case, one run each | Result |
+| --- | --- |
+| A truncated range partition | Refused, as it should be |
+| A truncated hash partition, whose constraint calls `satisfies_hash_partition` | Still wrong |
+| Harmless range partitions on an integer and on a text with an ICU collation; `kafka/row_counts_refuse_valid_tables.py --case large` | Equal |
+
+It is incomplete, and each new partition of a large table would stop the source for a scan of the mirror, whose duration was not measured.
+By reading, it can also fail a valid table: the mirror is read before the first transaction that the count lacks, so it can lack a later logged delete that the count has.
+
 As read, a role without `SELECT` also gets no count of a new table or partition, and a partition's drop is missed if other DDL locks the parent until the dead entry is removed.

@@ -22,11 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * @param keyNames the columns of the primary key, which are hashed with each value
  */
-record ColumnChecksums(List<String> keyNames, Map<String, Long> sumsByName, String constraintSql, long rowCount) {
-    static final ColumnChecksums NONE = new ColumnChecksums(List.of(), Map.of(), "", 0);
-
-    /** Stands among the equal names if the mirror has more rows within a new partition's constraint than that partition. */
-    static final String EXCESS_ROWS = "\0";
+record ColumnChecksums(List<String> keyNames, Map<String, Long> sumsByName) {
+    static final ColumnChecksums NONE = new ColumnChecksums(List.of(), Map.of());
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ColumnChecksums.class);
 
@@ -35,20 +32,14 @@ record ColumnChecksums(List<String> keyNames, Map<String, Long> sumsByName, Stri
                 keyNames.valueStream().map(JsonNode::asText).toList(),
                 sums.propertyStream()
                         .collect(Collectors.toMap(
-                                Map.Entry::getKey, sum -> sum.getValue().asLong())),
-                "",
-                0);
-    }
-
-    ColumnChecksums withPartition(String constraint, long count) {
-        return new ColumnChecksums(keyNames, sumsByName, constraint, count);
+                                Map.Entry::getKey, sum -> sum.getValue().asLong())));
     }
 
     /** The mirrored table keeps a renamed column's name until its next record. {@code presentNames} is by that name. */
     ColumnChecksums withMirroredNames(Map<String, String> presentNames) {
         Map<String, Long> sums = new HashMap<>(sumsByName);
         presentNames.forEach((name, presentName) -> sums.computeIfAbsent(name, _ -> sumsByName.get(presentName)));
-        return new ColumnChecksums(keyNames, sums, constraintSql, rowCount);
+        return new ColumnChecksums(keyNames, sums);
     }
 
     /** Returns the columns whose mirrored rows have these checksums now. No transaction may be open. */
@@ -58,9 +49,6 @@ record ColumnChecksums(List<String> keyNames, Map<String, Long> sumsByName, Stri
                 .listFilledColumns(table.getSchema())
                 .forEach(column -> sqlByName.put(
                         column.name(), Purge.formatColumnName(table.getMapping().findFilledColumnId(column.number()))));
-        if (!constraintSql.isEmpty()) {
-            return hasExcessRows(context, tables, table, sqlByName) ? Set.of(EXCESS_ROWS) : Set.of();
-        }
         List<String> names =
                 sumsByName.keySet().stream().filter(sqlByName::containsKey).toList();
         if (names.isEmpty()
@@ -105,34 +93,5 @@ record ColumnChecksums(List<String> keyNames, Map<String, Long> sumsByName, Stri
                 .filter(index -> Long.valueOf(sums[index]).equals(sumsByName.get(names.get(index))))
                 .mapToObj(names::get)
                 .collect(Collectors.toSet());
-    }
-
-    private boolean hasExcessRows(
-            ConnectorContext context, FollowedTables tables, FollowedTable table, Map<String, String> sqlByName) {
-        if (!table.getMapping().isLoaded() || !tables.exposeChanges(table)) {
-            return false;
-        }
-        tables.log.flushAndWait();
-        String aliases = sqlByName.entrySet().stream()
-                .map(entry -> "%s AS \"%s\""
-                        .formatted(entry.getValue(), entry.getKey().replace("\"", "\"\"")))
-                .collect(Collectors.joining(", "));
-        long[] count = new long[1];
-        try {
-            context.mirror()
-                    .readRows(
-                            table.getSchema(),
-                            context.sourceName(),
-                            "count(*)",
-                            ", LATERAL (SELECT %s) named WHERE %s".formatted(aliases, constraintSql),
-                            tables.getHeartbeatMicros(),
-                            (_, batch) -> count[0] = ((LongVector) batch.columns()[0]).values()[0]);
-        } catch (LivemirrorException exception) {
-            LOGGER.warn(
-                    "A partition of table {} cannot be counted: {}",
-                    table.getSchema().formatName(),
-                    exception.getMessage());
-        }
-        return count[0] > rowCount;
     }
 }

@@ -50,15 +50,6 @@ final class CountVerifier {
                 if (count != null) {
                     names.add(name);
                     if (count.snapshot() != null
-                            && !count.checksums().constraintSql().isEmpty()) {
-                        report.tablesByName().forEach((rootName, root) -> {
-                            if (root.oid() == table.rootOid()) {
-                                names.add(rootName);
-                                pendingChecksums.add(
-                                        new PendingChecksums(rootName, root.formatId(), count.snapshot(), count));
-                            }
-                        });
-                    } else if (count.snapshot() != null
                             && !count.checksums().sumsByName().isEmpty()) {
                         pendingChecksums.add(new PendingChecksums(name, table.formatId(), count.snapshot(), count));
                     }
@@ -111,20 +102,6 @@ final class CountVerifier {
             columnNames.addAll(rewrittenColumnNames.getOrDefault(name, Set.of()));
             if (count.isDeferred()) {
                 deferredColumnNames.put(table.oid(), columnNames);
-            } else if (!count.checksums().constraintSql().isEmpty()) {
-                report.tablesByName().forEach((rootName, root) -> {
-                    if (root.oid() == table.rootOid()) {
-                        boolean hasExcessRows =
-                                compareChecksums(rootName, count, tables).contains(ColumnChecksums.EXCESS_ROWS);
-                        if (hasExcessRows) {
-                            problemsByName.putIfAbsent(
-                                    rootName,
-                                    "has more rows by its records than its new partition %s; %s"
-                                            .formatted(name, Remedies.NEW_SNAPSHOT));
-                        }
-                        tables.resolveRefusal(rootName, !hasExcessRows);
-                    }
-                });
             } else {
                 boolean hasRestoredName = columnNames.remove(ReportComparison.RESTORED_NAME);
                 boolean isCopied =

@@ -66,9 +66,7 @@ record Heartbeat(
                     fields.path(1).asLong(),
                     fields.has(2) ? XidSnapshot.parse(fields.path(2).asText()) : null,
                     !fields.has(1),
-                    ColumnChecksums.parse(fields.path(3), fields.path(4))
-                            .withPartition(
-                                    fields.path(6).asText(""), fields.path(1).asLong()),
+                    ColumnChecksums.parse(fields.path(3), fields.path(4)),
                     fields.path(5).asBoolean());
         }
     }
