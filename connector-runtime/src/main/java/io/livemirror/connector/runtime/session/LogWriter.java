@@ -11,6 +11,7 @@ import io.livemirror.protocol.change.BatchHeader;
 import io.livemirror.protocol.change.BatchPart;
 import io.livemirror.protocol.change.ChangeBatchBuilder;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,8 @@ public final class LogWriter implements IngestListener, AutoCloseable {
 
     private static final int BATCH_OVERHEAD_BYTES = 1024;
 
-    private record UnsavedBatch(int byteCount, SenderPosition position) {}
+    /** {@code position} is null if the log saves none with this batch. */
+    private record UnsavedBatch(int byteCount, @Nullable SenderPosition position) {}
 
     public final ServerClock serverClock = new ServerClock();
 
@@ -200,10 +202,12 @@ public final class LogWriter implements IngestListener, AutoCloseable {
         for (; savedBatchCount < batchCount; savedBatchCount++) {
             UnsavedBatch batch = unsavedBatches.remove();
             unsavedBytes -= batch.byteCount;
-            if (batch.position.offset() > savedPosition.offset()) {
-                confirmableOffset = savedPosition.offset();
+            if (batch.position != null) {
+                if (batch.position.offset() > savedPosition.offset()) {
+                    confirmableOffset = savedPosition.offset();
+                }
+                savedPosition = batch.position;
             }
-            savedPosition = batch.position;
         }
         notifyAll();
     }
@@ -235,19 +239,25 @@ public final class LogWriter implements IngestListener, AutoCloseable {
 
     private void appendBatch(BatchHeader header, byte[] encodedBatch) {
         batchGuard.run();
-        BatchPart.splitBatch(header, encodedBatch).forEach(this::appendPart);
+        // The log saves a position only with a complete transaction or a heartbeat.
+        boolean isFragment = header.endsInsideTransaction() && header.getTransactionCount() == 1;
+        List<byte[]> parts = BatchPart.splitBatch(header, encodedBatch);
+        for (int index = 0; index < parts.size(); index++) {
+            appendPart(parts.get(index), !isFragment && index == parts.size() - 1);
+        }
     }
 
-    private void appendPart(byte[] encodedBatch) {
+    private void appendPart(byte[] encodedBatch, boolean savesPosition) {
         waitForUnsavedBytes(MAX_UNSAVED_BYTES);
-        UnsavedBatch batch = new UnsavedBatch(encodedBatch.length + BATCH_OVERHEAD_BYTES, position);
+        UnsavedBatch batch =
+                new UnsavedBatch(encodedBatch.length + BATCH_OVERHEAD_BYTES, savesPosition ? position : null);
         synchronized (this) {
             unsavedBatches.add(batch);
             unsavedBytes += batch.byteCount;
         }
         stream.appendBatch(
                 encodedBatch,
-                batch.position,
+                position,
                 serverClock.computeAgeMicros(timestampMicros, System.nanoTime() / 1000, Clock.SYSTEM.getWallMicros()));
     }
 
