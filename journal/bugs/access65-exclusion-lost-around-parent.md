@@ -10,5 +10,5 @@
   A parent's new column is compared with the columns that its children had and left out.
 - **Rejected.** Applying the wide rule to a parent's new columns: every `ADD COLUMN` reaches the child too, and would fail the parent.
 - **Cost.** Any partition that leaves a failed parent omits the column, until `ADD COLUMN` on the mirror.
-- **Left.** By reading, a member that leaves both the failed parent and the publication returns without the exclusion.
+- **Second fix.** [ACCESS70](access70-failed-parent-outside-publication.md) covers a time outside the publication.
 - **Tests.** Three in `ShardDifferenceTest`, and the cases `detached_again`, `renamed_with_attach` and `merged_column` of `postgres/excluded_column_is_mirrored_again.py`.

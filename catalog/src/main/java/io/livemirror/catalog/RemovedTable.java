@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the table's at that time, by column number
  * @param tableId the mirrored table that they filled, or 0 if there was none or if another of the source's tables has filled it since
  * @param restrictions those of that mirrored table, as long as it existed and stood for these rows; null if there was none
+ * @param failedColumnNames the columns for which that mirrored table had failed at that time, because a member excludes them
  */
 public record RemovedTable(
         Set<Integer> oids,
@@ -22,8 +23,10 @@ public record RemovedTable(
         String name,
         Map<Integer, String> columnNames,
         int tableId,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restrictions restrictions) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restrictions restrictions,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> failedColumnNames) {
     public RemovedTable {
+        failedColumnNames = Set.copyOf(Objects.requireNonNullElse(failedColumnNames, Set.of()));
         oids = Set.copyOf(oids);
         columnNames = Map.copyOf(columnNames);
     }
@@ -76,11 +79,11 @@ public record RemovedTable(
     }
 
     public RemovedTable withOids(Set<Integer> newOids) {
-        return new RemovedTable(newOids, tableOid, name, columnNames, tableId, restrictions);
+        return new RemovedTable(newOids, tableOid, name, columnNames, tableId, restrictions, failedColumnNames);
     }
 
     public RemovedTable withoutTableId() {
-        return new RemovedTable(oids, tableOid, name, columnNames, 0, restrictions);
+        return new RemovedTable(oids, tableOid, name, columnNames, 0, restrictions, failedColumnNames);
     }
 
     /** Takes the id and the restrictions that the mirrored table has in {@code catalog}, if it still exists. */
@@ -96,6 +99,7 @@ public record RemovedTable(
                         name,
                         columnNames,
                         currentId,
-                        Restrictions.derive(catalog, currentId, restrictions.mirroredColumnNames));
+                        Restrictions.derive(catalog, currentId, restrictions.mirroredColumnNames),
+                        failedColumnNames);
     }
 }

@@ -316,6 +316,41 @@ class ShardDifferenceTest extends TwoShardTestBase {
         assertThat(queryShards("TABLE member")).containsExactly("1");
     }
 
+    @Test
+    void memberKeepsItsExclusionOutsideThePublicationOfTheFailedParent() throws Exception {
+        failPublishedParent();
+        shard.execute("ALTER TABLE item DETACH PARTITION member");
+        queryShards("SELECT snapshot_timestamp()");
+        shard.execute("ALTER PUBLICATION mirror ADD TABLE member");
+        waitUntilEqual(shard, "SELECT id FROM member");
+        assertThat(queryShards("TABLE member")).containsExactly("1");
+    }
+
+    @Test
+    void failedParentFailsAgainWhenItReturnsToThePublication() throws Exception {
+        failPublishedParent();
+        shard.execute("ALTER PUBLICATION mirror DROP TABLE item");
+        assertThatThrownBy(() -> queryShards("TABLE item")).hasMessageContaining("no longer published");
+        shard.execute("ALTER PUBLICATION mirror ADD TABLE item");
+        assertThatThrownBy(() -> queryShards("TABLE item")).hasMessageContaining("excluded columns \"secret\"");
+
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
+        waitUntilEqual(shard, "TABLE item");
+    }
+
+    private void failPublishedParent() throws Exception {
+        shard.execute("""
+                CREATE TABLE item (id int PRIMARY KEY, secret text) PARTITION BY RANGE (id);
+                CREATE TABLE member (id int PRIMARY KEY, secret text); INSERT INTO member VALUES (1, 'x');
+                DROP PUBLICATION mirror; CREATE PUBLICATION mirror FOR TABLE item, member""");
+        cluster.execute(shard.formatCreateSource());
+        waitForLoads();
+        cluster.execute("ALTER TABLE member DROP secret");
+        waitForLoads();
+        shard.execute("ALTER TABLE item ATTACH PARTITION member DEFAULT; ALTER PUBLICATION mirror DROP TABLE member");
+        assertThatThrownBy(() -> queryShards("TABLE item")).hasMessageContaining("excluded columns \"secret\"");
+    }
+
     private void mirrorMemberWithExclusion(String parentDefinition) throws Exception {
         shard.execute(parentDefinition
                 + "; CREATE TABLE member (id int PRIMARY KEY, secret text); INSERT INTO member VALUES (1, 'x')");

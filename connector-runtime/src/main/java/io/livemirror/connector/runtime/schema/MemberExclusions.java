@@ -60,13 +60,18 @@ final class MemberExclusions {
      */
     static Set<String> listInheritedNames(PublishedTable table, TableOrigin origin, int sourceId) {
         Set<String> names = new HashSet<>(origin.excludedColumnNames());
+        names.addAll(listFailedNames(origin, sourceId));
+        return addUnmirroredNames(table, names, origin.sourceColumnNames().values());
+    }
+
+    /** Returns the columns for which the mirrored table with {@code origin} has failed as a parent. */
+    static Set<String> listFailedNames(TableOrigin origin, int sourceId) {
         TableBinding binding = Objects.requireNonNullElse(origin.findBinding(sourceId), TableBinding.NONE);
         String problem = Objects.requireNonNullElse(binding.problem(), "");
-        binding.columns().stream()
+        return binding.columns().stream()
                 .map(TableBinding.Column::name)
                 .filter(name -> problem.startsWith(PREFIX) && problem.contains(quoteName(name)))
-                .forEach(names::add);
-        return addUnmirroredNames(table, names, origin.sourceColumnNames().values());
+                .collect(Collectors.toSet());
     }
 
     /** Beside any of {@code excludedNames}, a column outside {@code mirroredNames} can be a renamed one or a copy. */

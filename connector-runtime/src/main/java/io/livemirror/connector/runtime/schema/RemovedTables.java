@@ -12,12 +12,14 @@ import io.livemirror.connector.runtime.table.PublishedTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +66,9 @@ final class RemovedTables {
 
     /** Returns the names to exclude for the rows that return in {@code table}. A column that was not mirrored can be a copy of an excluded one. */
     Set<String> listExcludedNames(PublishedTable table) {
-        Set<String> names = new HashSet<>();
+        // A parent that returns to its mirrored table fails again instead.
+        Set<String> names =
+                listFailedNames(table, removed -> removed.tableOid() != table.oid() || removed.tableId() == 0);
         for (RemovedTable removed : findTables(table)) {
             Restrictions restrictions = removed.restrictions();
             if (restrictions == null || restrictions.excludedColumnNames().isEmpty()) {
@@ -81,9 +85,9 @@ final class RemovedTables {
         return names;
     }
 
-    /** Returns the excluded columns of the members that return in {@code parent}, unless they left its mirrored table {@code parentId}. */
+    /** Returns the excluded columns of the members that return in {@code parent}, unless they left its mirrored table {@code parentId} without having failed it. */
     Set<String> listMemberExclusions(PublishedTable parent, int parentId) {
-        Set<String> names = new HashSet<>();
+        Set<String> names = parent.isParent() ? listFailedNames(parent, _ -> true) : new HashSet<>();
         for (RemovedTable removed : findTables(parent)) {
             Restrictions restrictions = removed.restrictions();
             if (restrictions != null
@@ -91,6 +95,22 @@ final class RemovedTables {
                     && TableReplacement.findCurrentId(base, removed.tableId()) != parentId) {
                 names.addAll(MemberExclusions.addUnmirroredNames(
                         parent, restrictions.excludedColumnNames(), restrictions.mirroredColumnNames()));
+            }
+        }
+        return names;
+    }
+
+    /** Returns the columns for which a parent had failed when rows of {@code table} left it or the publication. No mapping has those. */
+    private Set<String> listFailedNames(PublishedTable table, Predicate<RemovedTable> filter) {
+        Set<String> names = new HashSet<>();
+        for (RemovedTable removed : listTables()) {
+            Restrictions restrictions = removed.restrictions();
+            if (restrictions != null
+                    && !removed.failedColumnNames().isEmpty()
+                    && filter.test(removed)
+                    && !Collections.disjoint(removed.oids(), listOids(table))) {
+                names.addAll(MemberExclusions.addUnmirroredNames(
+                        table, removed.failedColumnNames(), restrictions.mirroredColumnNames()));
             }
         }
         return names;
@@ -183,7 +203,10 @@ final class RemovedTables {
                         table.columns().stream()
                                 .collect(Collectors.toMap(PublishedColumn::number, PublishedColumn::name)),
                         mapping.tableId(),
-                        mapping.tableId() == 0 ? null : Restrictions.UNKNOWN)
+                        mapping.tableId() == 0 ? null : Restrictions.UNKNOWN,
+                        MemberExclusions.listFailedNames(
+                                base.bindings().getOrigin(TableReplacement.findCurrentId(base, mapping.tableId())),
+                                input.sourceId()))
                 .withCurrentRestrictions(base);
     }
 
