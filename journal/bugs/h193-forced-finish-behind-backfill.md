@@ -65,11 +65,16 @@ as a first step still lost the value, and a reload would expose all rows to the 
 
 A view that had followed the backfill to a new column fails after that, and an index on the dropped column is not restored. Such a drop costs one more write of the catalog.
 
-**Open** (`--case dropped_table`). A table is not retained, so `FINISH FORCE` refuses it as incomplete if an unsaved transaction needs a drop of a column from the reading that drops the table. Applying only that column's table first,
-as behind a long backlog, should close it, but was not run. By reading, a column is still lost in these cases:
+**Seventh fix.** `forced_finish_loses_retained_column.py` still lost the column in three cases: a saved change precedes the drop and cannot fill the column, because one is generated or a new session applies
+the change; or the leader is lost with the server, between its drop of the hidden column and the save of that batch.
 
-- A saved change precedes the drop and cannot fill the column, because the column is generated or a new session applies the change.
-- The node fails together with the server, between its drop of the hidden column and the save of that batch.
+- The connector now only marks the column as outdated before such a batch, and drops it once the log has saved its drop. A change whose Relation message lacks the column proves that drop early.
+- `FINISH FORCE` cannot know whether that batch is saved, so it gives an outdated column another name and removes nothing. The table awaits `RELOAD TABLE`. It drops the column if the watermark has passed the DDL.
+
+The former name would give stale values to existing queries. Evaluating a dropped expression was not built, because its functions can be gone too. A retained drop costs a third write of the catalog.
+
+**Open** (`--case dropped_table`). A table is not retained, so `FINISH FORCE` refuses it as incomplete if an unsaved transaction needs a drop of a column from the reading that drops the table. Applying only that column's table first,
+as behind a long backlog, should close it, but was not run.
 
 A table with unsaved DDL is reloaded after a promotion or a restart of the server, and `FINISH FORCE` refuses a table during its load.
 

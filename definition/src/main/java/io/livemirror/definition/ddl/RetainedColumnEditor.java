@@ -8,8 +8,10 @@ import io.livemirror.catalog.TableBinding;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.TableOrigin;
 import io.livemirror.core.schema.ColumnSchema;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes one edit of the {@link RetainedColumns} that one source has in one table. */
 public final class RetainedColumnEditor {
+    private static final int MAX_NAME_BYTES = 63;
+
     private final CatalogEditor catalog;
     private final int tableId;
     private final int sourceId;
@@ -39,7 +43,8 @@ public final class RetainedColumnEditor {
     public void retainColumns(Catalog before, long untilOffset) {
         TableDefinition former = Objects.requireNonNull(before.tables().get(tableId));
         TableOrigin formerOrigin = before.bindings().getOrigin(tableId);
-        RetainedColumns previous = origin.retainedColumns.get(sourceId);
+        RetainedColumns stored = origin.retainedColumns.get(sourceId);
+        RetainedColumns previous = stored == null || stored.columnIds().isEmpty() ? null : stored;
         Map<Integer, String> names = previous != null
                 ? previous.formerNames()
                 : HiddenColumns.removeFrom(former.schema()).columns().stream()
@@ -61,8 +66,28 @@ public final class RetainedColumnEditor {
         }
         if (binding != null && !columnIds.isEmpty()) {
             columnIds.addAll(previous == null ? Set.of() : previous.columnIds());
-            origin.retainedColumns.put(sourceId, new RetainedColumns(columnIds, untilOffset, names, binding));
+            origin.retainedColumns.put(
+                    sourceId,
+                    new RetainedColumns(
+                            columnIds,
+                            untilOffset,
+                            names,
+                            binding,
+                            stored == null ? Map.of() : stored.outdatedNames()));
             storeTable();
+        }
+    }
+
+    /** Records that the columns can lack a saved change, and that the log has their drop once it passes {@code untilOffset}. */
+    public void markOutdated(long untilOffset) {
+        RetainedColumns retained = origin.retainedColumns.get(sourceId);
+        if (retained != null) {
+            Map<Integer, String> names = new HashMap<>(retained.formerNames());
+            names.keySet().retainAll(retained.columnIds());
+            names.putAll(retained.outdatedNames());
+            origin.retainedColumns.put(
+                    sourceId, new RetainedColumns(Set.of(), untilOffset, Map.of(), TableBinding.NONE, names));
+            catalog.putOrigin(tableId, origin.build());
         }
     }
 
@@ -75,17 +100,31 @@ public final class RetainedColumnEditor {
         }
     }
 
-    /** Gives the retained columns their former names, and removes their entry. */
-    void restoreColumns() {
+    /**
+     * Gives the retained columns their former names, and removes their entry. Returns the new names of those that are outdated or
+     * cannot have their former ones. The table then awaits RELOAD TABLE.
+     */
+    List<String> restoreColumns() {
         RetainedColumns retained = origin.retainedColumns.remove(sourceId);
+        List<String> newNames = new ArrayList<>();
         if (retained != null) {
             for (ColumnSchema column : listUnboundColumns(retained)) {
-                if (!tryRestoreName(column, retained)) {
-                    dropColumn(column);
+                String outdatedName = retained.outdatedNames().get(column.id());
+                if (outdatedName != null || !tryRestoreName(column, retained)) {
+                    String name = (outdatedName != null
+                                    ? outdatedName
+                                    : retained.formerNames().get(column.id())) + "_retained";
+                    name = table.hasColumn(name) || name.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES
+                            ? "retained_" + column.id()
+                            : name;
+                    table.renameColumn(column.name(), name);
+                    origin.awaitedSourceIds.add(sourceId);
+                    newNames.add(name);
                 }
             }
             storeTable();
         }
+        return newNames;
     }
 
     /**
@@ -123,7 +162,7 @@ public final class RetainedColumnEditor {
     /** A source can fill a retained column again, after a promotion that has lost its drop. */
     private List<ColumnSchema> listUnboundColumns(RetainedColumns retained) {
         return table.getColumns().stream()
-                .filter(column -> retained.columnIds().contains(column.id())
+                .filter(column -> retained.hasColumn(column.id())
                         && HiddenColumns.isHidden(column)
                         && origin.bindings.values().stream()
                                 .allMatch(binding -> binding.findColumn(column.id()) == null))

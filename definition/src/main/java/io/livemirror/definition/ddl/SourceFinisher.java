@@ -5,6 +5,7 @@ import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.DefinitionValidity;
 import io.livemirror.catalog.OmittedTables;
+import io.livemirror.catalog.RetainedColumns;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.catalog.SourceOrigin;
 import io.livemirror.catalog.TableBinding;
@@ -89,9 +90,10 @@ public final class SourceFinisher {
                                 : new OutdatedCheckException(createConflict(
                                         source, "it or one of its tables changed meanwhile; retry FINISH"));
                     }
+                    dropRetainedColumns(editor, current, isForced);
                     if (isForced && !current.finished()) {
                         revertLaterDdl(editor, current, notices);
-                        restoreRetainedColumns(editor, current);
+                        restoreRetainedColumns(editor, current, notices);
                     }
                     acceptLaterDefinitions(editor, current, notices);
                     editor.putSource(addUnpublishedNames(editor.getCatalog(), current, check.unpublishedNames, notices)
@@ -186,13 +188,35 @@ public final class SourceFinisher {
         }
     }
 
-    private static void restoreRetainedColumns(CatalogEditor editor, SourceDefinition source) {
+    /** The connector drops a retained column only with a batch after the one that has saved its drop. */
+    private void dropRetainedColumns(CatalogEditor editor, SourceDefinition source, boolean isForced) {
         Catalog catalog = editor.getCatalog();
         for (int tableId : catalog.tables().keySet()) {
-            if (catalog.bindings().getOrigin(tableId).retainedColumns().containsKey(source.id())) {
-                new RetainedColumnEditor(editor, tableId, source.id()).restoreColumns();
+            TableOrigin origin = catalog.bindings().getOrigin(tableId);
+            RetainedColumns retained = origin.retainedColumns().get(source.id());
+            long micros = Math.max(
+                    getValidFromMicros(catalog, tableId, source),
+                    origin.getValidity(source.id()).latestMicros());
+            if (retained != null
+                    && retained.columnIds().isEmpty()
+                    && (!isForced || micros <= getWatermarkMicros(source))) {
+                new RetainedColumnEditor(editor, tableId, source.id()).dropColumns();
             }
         }
+    }
+
+    private static void restoreRetainedColumns(
+            CatalogEditor editor, SourceDefinition source, Consumer<String> notices) {
+        Catalog catalog = editor.getCatalog();
+        catalog.tables().forEach((tableId, table) -> {
+            if (catalog.bindings().getOrigin(tableId).retainedColumns().containsKey(source.id())) {
+                for (String name : new RetainedColumnEditor(editor, tableId, source.id()).restoreColumns()) {
+                    notices.accept(
+                            "table %1$s has the values of a dropped column in \"%3$s\", which can lack the last changes of source \"%2$s\", so it fails until ALTER SOURCE %2$s RELOAD TABLE %1$s accepts its rows as they are"
+                                    .formatted(table.schema().formatName(), source.name(), name));
+                }
+            }
+        });
     }
 
     private static List<TableSchema> listTablesWithLaterDdl(Catalog catalog, SourceDefinition source, long micros) {

@@ -259,6 +259,31 @@ class ForcedFinishTest {
                 .containsExactly("1|" + expectedAmount + "|2", "11|" + expectedAmount + "|22");
     }
 
+    /** The saved update cannot fill the generated column, whose expression is gone. */
+    @Test
+    void forcedFinishKeepsOutdatedColumnsUnderOtherNames() throws Exception {
+        signalSender("CONT");
+        shard.execute(
+                "ALTER TABLE item ADD twice int GENERATED ALWAYS AS (amount * 2) VIRTUAL",
+                "CREATE TABLE old_item (id int PRIMARY KEY, digit_count int GENERATED ALWAYS AS (length(factorial(id)::text)) VIRTUAL)");
+        waitUntil(() -> cluster.execute(shard.formatBarrier() + "; TABLE old_item; TABLE item"));
+        runInOneReading(
+                "ANALYZE item; UPDATE item SET amount = 20",
+                "INSERT INTO pause SELECT n, NULL, repeat('x', 1000) FROM generate_series(1, 2000) n",
+                "ALTER TABLE item DROP amount CASCADE; INSERT INTO old_item SELECT generate_series(30000, 31000)");
+        String evaluations = "FROM pg_stat_activity WHERE state = 'active' AND query ~ '^COPY .*factorial'";
+        waitUntil(() -> assertThat(shard.queryRows("SELECT pid " + evaluations)).isNotEmpty());
+        try {
+            cluster.execute("ALTER SOURCE %s FINISH FORCE".formatted(shard.name()));
+        } finally {
+            shard.execute("SELECT pg_terminate_backend(pid) " + evaluations);
+        }
+        assertThatThrownBy(() -> cluster.execute("TABLE item")).hasMessageContaining("RELOAD TABLE");
+        cluster.execute("ALTER SOURCE %s RELOAD TABLE item".formatted(shard.name()));
+        assertThat(cluster.queryRows("SELECT id, amount_retained, twice_retained FROM item ORDER BY 1"))
+                .containsExactly("1|20|20", "11|20|20");
+    }
+
     @Test
     void streamThatEndsInAReceivedBackfillKeepsTheValues() throws Exception {
         signalSender("CONT");

@@ -219,8 +219,7 @@ final class MirroredTable {
                     && listBoundColumns(all, columnId).isEmpty()
                     && !keyColumnIds.contains(columnId)
                     && origin.retainedColumns.values().stream()
-                            .noneMatch(retained -> HiddenColumns.isHidden(column)
-                                    && retained.columnIds().contains(columnId))) {
+                            .noneMatch(retained -> HiddenColumns.isHidden(column) && retained.hasColumn(columnId))) {
                 recordAlias(column);
                 editor.dropColumn(column.name());
             } else if (isReleased) {

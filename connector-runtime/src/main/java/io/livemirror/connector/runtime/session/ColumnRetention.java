@@ -6,17 +6,18 @@ import io.livemirror.catalog.RetainedColumns;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.connector.runtime.read.ChangeDecoder;
 import io.livemirror.connector.runtime.schema.TableMapping;
+import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.definition.ddl.RetainedColumnEditor;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maintains the source's {@link RetainedColumns}. They are dropped before the first batch that passes their DDL, or that commits a
- * change which does not fill them. The catalog orders that with FINISH. Callers hold the lock.
+ * Maintains the source's {@link RetainedColumns}. They are marked as outdated before the first batch that passes their DDL, or that
+ * commits a change which does not fill them. The catalog orders that with FINISH. They are dropped once the log has saved the DDL.
+ * Callers hold the lock.
  */
 public final class ColumnRetention {
     private final ConnectorContext context;
@@ -30,6 +31,9 @@ public final class ColumnRetention {
 
     /** The tables that the open transaction has changed without filling their retained columns. */
     private final Set<Integer> outdatedTableIds = new HashSet<>();
+
+    /** The position of a transaction that is known to follow the drop of all retained columns of a table. */
+    private final Map<Integer, Long> dropOffsetsByTableId = new HashMap<>();
 
     /** A position after the DDL that the mappings follow, or 0 if the stream has passed it. */
     private long untilOffset;
@@ -59,7 +63,10 @@ public final class ColumnRetention {
                     && former.schema().columns().stream()
                             .anyMatch(column -> table.schema().findColumnIndex(column.id()) < 0)) {
                 new RetainedColumnEditor(editor, tableId, context.sourceId()).retainColumns(before, untilOffset);
-                if (!before.bindings().getOrigin(tableId).retainedColumns().containsKey(context.sourceId())) {
+                dropOffsetsByTableId.remove(tableId);
+                RetainedColumns previous =
+                        before.bindings().getOrigin(tableId).retainedColumns().get(context.sourceId());
+                if (previous == null || previous.columnIds().isEmpty()) {
                     columnIdsByTableId.put(tableId, new HashMap<>());
                     outdatedTableIds.remove(tableId);
                 }
@@ -67,7 +74,8 @@ public final class ColumnRetention {
                 Map<Integer, Integer> columnIds = columnIdsByTableId.get(tableId);
                 if (followed != null && columnIds != null) {
                     followed.mapping.columnIds().forEach((number, columnId) -> {
-                        if (table.schema().findColumnIndex(columnId) < 0) {
+                        PublishedColumn column = followed.mapping.source().findColumn(number);
+                        if (table.schema().findColumnIndex(columnId) < 0 && column != null && !column.isComputed()) {
                             columnIds.put(number, followed.mapping.findFilledColumnId(number));
                         }
                     });
@@ -89,9 +97,19 @@ public final class ColumnRetention {
         if (!columnIdsByTableId.isEmpty() && columnIdsByTableId.containsKey(tableId)) {
             RetainedColumns retained = getEntries().get(tableId);
             if (retained == null || decoder == null || !decoder.fillsColumns(retained.columnIds())) {
-                outdatedTableIds.add(tableId);
+                if (outdatedTableIds.add(tableId) && retained != null && followsDrop(tableId, retained, decoder)) {
+                    dropOffsetsByTableId.put(tableId, tables.getStreamOffset());
+                }
             }
         }
+    }
+
+    /** Returns whether the change of {@code decoder} lacks each retained column, although the stream carried them all. */
+    private boolean followsDrop(int tableId, RetainedColumns retained, @Nullable ChangeDecoder decoder) {
+        return decoder != null
+                && retained.outdatedNames().isEmpty()
+                && columnIdsByTableId.getOrDefault(tableId, Map.of()).values().containsAll(retained.columnIds())
+                && retained.columnIds().stream().noneMatch(columnId -> decoder.fillsColumns(Set.of(columnId)));
     }
 
     /** Runs before each commit. */
@@ -107,21 +125,40 @@ public final class ColumnRetention {
         if (getEntries().isEmpty()) {
             return;
         }
-        List<Integer> tableIds = getEntries().entrySet().stream()
-                .filter(entry -> !columnIdsByTableId.containsKey(entry.getKey())
-                        || tables.log.getPosition().offset() > entry.getValue().untilOffset())
-                .map(Map.Entry::getKey)
-                .toList();
-        if (!tableIds.isEmpty()) {
+        Set<Integer> droppedIds = new HashSet<>();
+        Map<Integer, Long> offsetsByTableId = new HashMap<>();
+        getEntries().forEach((tableId, retained) -> {
+            if (tables.log.getSavedPosition().offset() > retained.untilOffset()
+                    || (retained.columnIds().isEmpty() && hasSavedDdl(tableId))) {
+                droppedIds.add(tableId);
+            } else if (!retained.columnIds().isEmpty()
+                    && (!columnIdsByTableId.containsKey(tableId)
+                            || tables.log.getPosition().offset() > retained.untilOffset())) {
+                offsetsByTableId.put(tableId, dropOffsetsByTableId.getOrDefault(tableId, retained.untilOffset()));
+            }
+        });
+        if (!droppedIds.isEmpty() || !offsetsByTableId.isEmpty()) {
             context.catalogs().update(editor -> {
                 new SnapshotGuard(context).requireUnfinished(editor.getCatalog());
-                tableIds.stream()
-                        .filter(tableId -> editor.getCatalog().tables().containsKey(tableId))
-                        .forEach(
-                                tableId -> new RetainedColumnEditor(editor, tableId, context.sourceId()).dropColumns());
+                for (int tableId : editor.getCatalog().tables().keySet()) {
+                    Long offset = offsetsByTableId.get(tableId);
+                    if (offset != null) {
+                        new RetainedColumnEditor(editor, tableId, context.sourceId()).markOutdated(offset);
+                    } else if (droppedIds.contains(tableId)) {
+                        new RetainedColumnEditor(editor, tableId, context.sourceId()).dropColumns();
+                    }
+                }
             });
-            tableIds.forEach(columnIdsByTableId::remove);
+            columnIdsByTableId.keySet().removeAll(droppedIds);
+            columnIdsByTableId.keySet().removeAll(offsetsByTableId.keySet());
         }
+    }
+
+    /** Unlike an offset, the watermark stays comparable if the source moves to another database. */
+    private boolean hasSavedDdl(int tableId) {
+        return new SnapshotGuard(context)
+                        .getLatestChangeMicros(context.catalogs().getCatalog(), tableId)
+                <= tables.log.getSavedWatermarkMicros();
     }
 
     private Map<Integer, RetainedColumns> getEntries() {
