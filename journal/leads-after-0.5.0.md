@@ -22,7 +22,11 @@ None has a script. "Read" means that the case comes from reading the code, and "
 | Queries | On busy cores, an outer join whose condition has an uncorrelated subquery with a side effect exceeded 10 s on 300,000 rows, and 40 concurrent `CREATE SNAPSHOT` exceeded 15 s. | Seen |
 | Sources | With `simulation.logPressure`, seed 121 fails: in a cluster of two nodes, a new source saves nothing while one of them cannot reach the object store. | Simulated |
 | Kafka | After a cut-over of gh-ost and a new snapshot, the table had lost its grant. `CHANGE secret s2; CHANGE pub secret`, with `secret` excluded, also dropped `pub`. After an unread rename, `SELECT *` had another order than MySQL. A `MODIFY` that spelled a column in another case stopped Debezium. | Seen |
-| Rights | A parent's failure for an excluded column is forgotten if it leaves the publication meanwhile. After a lost log, MySQL's `CREATE_TIME` hides a rebuild within the same second. | Read |
+| Kafka | After a read rotation of MySQL tables with a new one, the former archive fails until a second snapshot, if the tables differ in readers or excluded columns. | Seen |
+| Kafka | A session that finds no snapshot to load, right after an interrupted load, drops a column that this load had renamed. | Read |
+| Kafka | One of four statements stopped Debezium: an `ALTER TABLE` under `ANSI_QUOTES`, `/*!80400MODIFY`, `/*!080400 ...`, or `/*!80400 DROP TABLE t */` with a new `CREATE TABLE t`. | Seen |
+| Tests | `TestPostgres`, `TestMysql` and `TestKafka` keep their port ranges until their JVM ends. `ResourceGroupTest.preemptedQueryDoesNotRepeatASignal` needs a preemption within 2 s. | Read |
+| Rights | After a lost log, MySQL's `CREATE_TIME` hides a rebuild within the same second. | Read |
 | Clients | An HTTP client that kept pipelining during a long query got a connection reset in a response of 3 MB. | Seen |
 | Queries | A recursive `WITH` below a `LIMIT`, and the condition of an unneeded `LEFT JOIN`, run side effects that PostgreSQL does not. | Seen |
 | Upgrade | With TLS and S3 at a load average of 130, one of 518 queries exceeded 15 s, 22 s after a node's upgrade. No logs were kept. | Seen |
