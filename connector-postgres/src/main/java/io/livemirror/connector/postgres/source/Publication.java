@@ -162,13 +162,13 @@ public record Publication(
                             WHERE t.oid = oids[2]::oid AND (c.provolatile = 'i' OR t.typtype = 'e'))) END AS has_variable_default,
                    CASE WHEN y.typcategory IN ('A', 'E') THEN ARRAY(SELECT e.oid || ':' || e.enumlabel FROM pg_enum e
                         WHERE e.enumtypid IN (y.oid, y.typelem) ORDER BY e.oid) END AS enum_labels,
-                   CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace OR y.typname ~ '^_?reg' THEN ARRAY(
+                   CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace OR y.typname ~ '^_?(reg|aclitem)' THEN ARRAY(
                         WITH RECURSIVE contained(oid) AS (
                             SELECT y.oid
                             UNION
                             %s),
-                        naming AS (SELECT typname FROM contained JOIN pg_type USING (oid)
-                                   WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^reg')
+                        naming AS (SELECT replace(typname, 'aclitem', 'regrole') AS typname FROM contained JOIN pg_type USING (oid)
+                                   WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem)')
                         SELECT 'enum value ' || e.oid || ':' || e.xmin FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
                         UNION ALL
                         SELECT 'original enum value ' || e.oid || ':' FROM contained JOIN pg_enum e ON e.enumtypid = contained.oid
@@ -182,7 +182,7 @@ public record Publication(
                         FROM contained JOIN pg_type t ON t.oid = contained.oid
                         JOIN pg_attribute f ON f.attrelid = t.typrelid AND f.attnum > 0 GROUP BY t.oid
                         UNION ALL
-                        SELECT 'object names in column ' || attnum || CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace THEN ':nested'
+                        SELECT 'object names in column ' || attnum || CASE WHEN y.typnamespace <> 'pg_catalog'::regnamespace OR y.typname ~ 'aclitem' THEN ':nested'
                                WHEN y.typelem = 0 THEN ':scalar' ELSE ':array' END WHERE EXISTS (TABLE naming)
                         UNION ALL
                         SELECT 'name of object ' || oid || ':' || name FROM (
@@ -195,7 +195,7 @@ public record Publication(
                             UNION ALL SELECT 'collation', oid, oid::regcollation::text FROM pg_collation
                             UNION ALL SELECT 'dictionary', objid, objid::regdictionary::text FROM pg_depend WHERE classid = 'pg_ts_dict'::regclass
                             UNION ALL SELECT 'config', oid, oid::regconfig::text FROM pg_ts_config) named(kind, oid, name)
-                        WHERE oid >= 16384 AND EXISTS (TABLE naming) AND (SELECT string_agg(typname, ' ') FROM naming) ~ kind) END AS versions
+                        WHERE (oid >= 16384 OR (kind = 'role' AND name !~ '^pg_')) AND EXISTS (TABLE naming) AND (SELECT string_agg(typname, ' ') FROM naming) ~ kind) END AS versions
             FROM typed JOIN pg_type y ON y.oid = base_oid AND y.typtype <> 'd' WHERE %s ORDER BY 1, 2""".formatted(CONTAINED_TYPES, ObjectNames.SET_SEARCH_PATH);
 
     /** Returns whether the connection's open REPEATABLE READ transaction sees exactly the definition {@code table}. */
