@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Through migrations, a table equals its MySQL source, or queries on it fail.
 
-In each case the DDL interpreter treats a statement as online, although the server gives the existing rows other values than the
-interpreter derives. The mirror then returns the wrong values without an error.
+In each case a statement looks online, although the server gives the existing rows other values than its text shows. The table must
+be reloaded.
 """
 
 import sys
@@ -21,6 +21,12 @@ def run_migration(context: MysqlContext, setup_sql: str, *statements: str) -> No
     context.compare_table("t", database, timeout=60)
 
 
+def list_alteration_statements(clauses: str, is_control: bool) -> list[str]:
+    """The server parses generation expressions when it opens a table, so FLUSH TABLES confines NO_BACKSLASH_ESCAPES to the ALTER TABLE."""
+    return ["DO 0" if is_control else "SET sql_mode = concat(@@sql_mode, ',NO_BACKSLASH_ESCAPES')",
+            "FLUSH TABLES", f"ALTER TABLE t {clauses}", "FLUSH TABLES"]
+
+
 def check_null_auto_increment(context: MysqlContext, is_control: bool) -> None:
     """AUTO_INCREMENT implies NOT NULL, and even in strict mode a table copy replaces NULL with the next number."""
     run_migration(context, "CREATE TABLE t (id int PRIMARY KEY, serial_number int AUTO_INCREMENT NULL, KEY (serial_number)); "
@@ -32,8 +38,25 @@ def check_generated_backslash(context: MysqlContext, is_control: bool) -> None:
     """A table copy under NO_BACKSLASH_ESCAPES computes other values from an escape in a generation expression."""
     run_migration(context, r"CREATE TABLE t (id int PRIMARY KEY, line varchar(30) AS (concat(id, '\n')) STORED); "
                   "INSERT INTO t (id) VALUES (1)",
-                  "DO 0" if is_control else "SET sql_mode = concat(@@sql_mode, ',NO_BACKSLASH_ESCAPES')",
-                  "ALTER TABLE t ADD CHECK (id > 0)")
+                  *list_alteration_statements("ADD CHECK (id > 0)", is_control))
+
+
+def check_virtual_backslash(context: MysqlContext, is_control: bool) -> None:
+    """Under NO_BACKSLASH_ESCAPES even an instant change rewrites the expression, and with it the values of a virtual column."""
+    run_migration(context, r"CREATE TABLE t (id int PRIMARY KEY, line varchar(30) AS (concat(id, '\n')) VIRTUAL); "
+                  "INSERT INTO t (id) VALUES (1)",
+                  *list_alteration_statements("ADD amount int, ALGORITHM = INSTANT", is_control))
+
+
+def check_copy_after_backslash(context: MysqlContext, is_control: bool) -> None:
+    """A stored column keeps its values when its expression is rewritten, until a copy under any sql_mode."""
+    database = context.create_database(
+        context.create_server(), r"CREATE TABLE t (id int PRIMARY KEY, line varchar(30) AS (concat(id, '\n')) STORED)",
+        "INSERT INTO t (id) VALUES (1)", *list_alteration_statements("ADD amount int, ALGORITHM = INSTANT", is_control))
+    context.create_source(database)
+    context.compare_table("t", database, timeout=60)
+    database.execute_sql("ALTER TABLE t ADD CHECK (id > 0)")
+    context.compare_table("t", database, timeout=60)
 
 
 def check_prepared_default(context: MysqlContext, is_control: bool) -> None:
@@ -45,4 +68,5 @@ def check_prepared_default(context: MysqlContext, is_control: bool) -> None:
 
 
 if __name__ == "__main__":
-    run_mysql_cases("online_ddl_misses_changed_values", check_null_auto_increment, check_generated_backslash, check_prepared_default)
+    run_mysql_cases("online_ddl_misses_changed_values", check_null_auto_increment, check_generated_backslash, check_virtual_backslash,
+                    check_copy_after_backslash, check_prepared_default)

@@ -47,7 +47,7 @@ class MysqlChangeTest extends SourceTestBase {
     void onlineChangesNeedNoReload() throws Exception {
         List<String> scripts = """
                 ALTER TABLE item ADD note text, ADD COLUMN (price decimal(6,2) NOT NULL DEFAULT '1.5', flag bool DEFAULT TRUE)
-                ALTER TABLE item ADD `odd ``name` varchar(9) NOT NULL DEFAULT 'it''s\\\\' COMMENT 'a, (b' FIRST, ADD n int NOT NULL AFTER id
+                ALTER TABLE item ADD `odd ``name` varchar(9) NOT NULL DEFAULT 'it''s' COMMENT 'a, (b\\\\' FIRST, ADD n int NOT NULL AFTER id
                 /* tool */ ALTER TABLE /*!80000 item */ MODIFY amount bigint, MODIFY label varchar(300) /*!99999 , DROP label */
                 ALTER TABLE item MODIFY state enum('new', 'paid', 'sent') AFTER id, ALGORITHM = COPY
                 ALTER TABLE item CHANGE LABEL title varchar(300), DROP note, ADD INDEX by_amount (amount, id)

@@ -92,8 +92,8 @@ final class ColumnClause {
                 // In a DeclaredTable, FLOAT also stands for an unknown type.
                 && !(type.kind() == MysqlType.Kind.FLOAT && statement.settings().equals(SessionSettings.UNKNOWN))
                 && (!isAutoIncrement || old.isAutoIncrement())
-                // Even strict mode replaces NULL with the clock.
-                && !(replacesNull && type.kind() == MysqlType.Kind.TIMESTAMP)
+                // Even strict mode replaces NULL with the clock, or with the next number.
+                && !(replacesNull && (type.kind() == MysqlType.Kind.TIMESTAMP || isAutoIncrement))
                 && !(old.type().kind() == MysqlType.Kind.CHAR
                         && type.kind() != MysqlType.Kind.CHAR
                         && statement.mode().padsCharValues())
@@ -159,7 +159,11 @@ final class ColumnClause {
                     hasDefault = !tokens.acceptKeywords("NULL");
                     defaultLiteral = !hasDefault || acceptClock(tokens) ? null : DefaultLiteral.parse(tokens);
                 }
-                case "AUTO_INCREMENT" -> isAutoIncrement = true;
+                case "AUTO_INCREMENT" -> {
+                    // It implies NOT NULL, which only a later NULL overrides.
+                    isAutoIncrement = true;
+                    isNullable = false;
+                }
                 case "COMMENT", "COLUMN_FORMAT", "STORAGE", "SRID" -> tokens.readToken();
                 case "UNIQUE" -> tokens.acceptKeywords("KEY");
                 case "CONSTRAINT" -> {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnDeclaration {
     private static final Set<String> OPERATORS =
             Set.of("AND", "OR", "XOR", "NOT", "IN", "BETWEEN", "LIKE", "CASE", "WHEN", "THEN", "ELSE");
+    private static final String ESCAPED_CHARACTERS = "\\\0\n\r\032";
 
     /** In lower case. */
     final String name;
@@ -87,7 +88,7 @@ final class ColumnDeclaration {
         }
     }
 
-    /** Keeps the divisions, the calls, and each name whose value counts beyond being NULL. */
+    /** Keeps the divisions, the calls, the literals that the server stores with an escape sequence, and each name whose value counts beyond being NULL. */
     private static String formatExpression(SqlTokens tokens) {
         StringJoiner text = new StringJoiner(" ", " ", " ");
         while (!tokens.isAtEnd()) {
@@ -95,6 +96,9 @@ final class ColumnDeclaration {
             boolean isName = token.kind() == SqlTokens.Kind.WORD || token.kind() == SqlTokens.Kind.QUOTED_NAME;
             if (token.getKeyword().equals("/")) {
                 text.add("/");
+            } else if (token.kind() == SqlTokens.Kind.STRING
+                    && token.text().chars().anyMatch(character -> ESCAPED_CHARACTERS.indexOf(character) >= 0)) {
+                text.add(GenerationExpression.ESCAPE_MARKER);
             } else if (isName
                     && !OPERATORS.contains(token.getKeyword())
                     && !tokens.acceptKeywords("IS", "NULL")

@@ -15,7 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A constant in a column's DEFAULT. A bit literal, TRUE and FALSE have their number as {@code text}. */
-record DefaultLiteral(Form form, String text) {
+record DefaultLiteral(Form form, String text, boolean hasBackslash) {
     private static final String DATE = "[1-9]\\d{3}-\\d\\d-\\d\\d";
     private static final String ZERO_DATE = "0000-00-00( 00:00:00(\\.0*)?)?";
     private static final String PRINTABLE_ASCII = "[ -~]*";
@@ -25,6 +25,10 @@ record DefaultLiteral(Form form, String text) {
         NUMBER,
         STRING,
         BITS
+    }
+
+    DefaultLiteral(Form form, String text) {
+        this(form, text, false);
     }
 
     /** Consumes a default other than NULL and the clock. Returns null for an expression, or a literal of another form. */
@@ -42,7 +46,7 @@ record DefaultLiteral(Form form, String text) {
         }
         SqlTokens.requireSyntax(prefix.isEmpty());
         if (token.kind() == SqlTokens.Kind.STRING) {
-            return new DefaultLiteral(Form.STRING, token.text());
+            return new DefaultLiteral(Form.STRING, token.text(), token.hasBackslash());
         }
         if (tokens.peekToken().kind() == SqlTokens.Kind.STRING) {
             String content = tokens.readToken().text();
@@ -57,6 +61,9 @@ record DefaultLiteral(Form form, String text) {
 
     /** Returns the value that {@code column} stores for this literal, in the mirror's format. The server can round, trim or convert any spelling that this rejects. */
     String formatValue(ColumnClause column, LoggedStatement statement) {
+        // The server parses a prepared statement under the sql_mode of PREPARE, but logs that of EXECUTE.
+        // StatementEffect, whose settings are unknown, does not use the value.
+        SqlTokens.requireSyntax(!hasBackslash || statement.settings().equals(SessionSettings.UNKNOWN));
         MysqlType type = column.type;
         String fraction = "(\\.\\d{1," + Math.max(type.scale(), 1) + "})" + (type.scale() == 0 ? "{0}" : "?");
         String dateTime = DATE + "( \\d\\d:\\d\\d:\\d\\d" + fraction + ")?";

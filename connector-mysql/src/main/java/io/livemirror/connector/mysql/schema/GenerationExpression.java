@@ -7,6 +7,9 @@ import java.util.regex.Pattern;
 
 /** Classifies a generated column's expression, in the normalized form of {@code information_schema}. A doubtful one counts as dependent. */
 final class GenerationExpression {
+    /** The backslash of an escape sequence in a literal. {@code information_schema} doubles it, and writes a single one before each quote. */
+    static final String ESCAPE_MARKER = "\\\\";
+
     private static final Pattern NULL_TEST = Pattern.compile("\\(`[^`]+` is (not )?null\\)");
     private static final Pattern CALL = Pattern.compile("(\\w+)\\(");
 
@@ -35,6 +38,7 @@ final class GenerationExpression {
     boolean dependsOnSession() {
         return dependsOnTimeZone()
                 || text.contains(" / ")
+                || text.contains(ESCAPE_MARKER)
                 || readsColumnOf(MysqlType.Kind.CHAR)
                 || Set.of(MysqlType.Kind.DATETIME, MysqlType.Kind.TIME)
                         .contains(column.type().kind())

@@ -22,7 +22,12 @@ final class SqlTokens {
         SYMBOL
     }
 
-    record Token(Kind kind, String text) {
+    /** {@code hasBackslash} tells whether the statement spells a quoted token with a backslash. */
+    record Token(Kind kind, String text, boolean hasBackslash) {
+        Token(Kind kind, String text) {
+            this(kind, text, false);
+        }
+
         /** Returns a word in upper case or a symbol, and otherwise a text that is neither. */
         String getKeyword() {
             return kind == Kind.WORD || kind == Kind.SYMBOL ? text.toUpperCase(Locale.ROOT) : " ";
@@ -60,7 +65,8 @@ final class SqlTokens {
                 boolean isName = first == '`' || (first == '"' && mode.hasAnsiQuotes());
                 StringBuilder text = new StringBuilder();
                 end = readQuoted(sql, start, !isName && mode.hasBackslashEscapes(), text);
-                tokens.add(new Token(isName ? Kind.QUOTED_NAME : Kind.STRING, text.toString()));
+                tokens.add(new Token(
+                        isName ? Kind.QUOTED_NAME : Kind.STRING, text.toString(), sql.indexOf('\\', start, end) >= 0));
             } else if (number.region(start, sql.length()).lookingAt()) {
                 end = number.end();
                 tokens.add(new Token(Kind.NUMBER, number.group()));

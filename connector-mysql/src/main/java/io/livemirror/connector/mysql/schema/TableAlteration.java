@@ -110,7 +110,7 @@ final class TableAlteration {
                     keyNames,
                     table.problem(),
                     maxColumnNumber,
-                    table.reloadCount() + (changesRows || mayCopyChangeValues() ? 1 : 0),
+                    table.reloadCount() + (changesRows || mayCopyChangeValues() || mayRewriteExpressions() ? 1 : 0),
                     characterSetName,
                     table.descendingKeyIndexes());
         } catch (SqlTokens.UnknownSyntaxException _) {
@@ -246,6 +246,15 @@ final class TableAlteration {
                 && table.columns().stream()
                         .anyMatch(column -> column.dependsOnSession()
                                 || (mayShiftTimestamps && column.type().kind() == MysqlType.Kind.TIMESTAMP));
+    }
+
+    /**
+     * With any algorithm, the server parses the stored generation expressions under the statement's sql_mode and stores the result.
+     * NO_BACKSLASH_ESCAPES turns their escape sequences into plain characters, which changes a virtual column at once.
+     */
+    private boolean mayRewriteExpressions() {
+        return !statement.mode().hasBackslashEscapes()
+                && table.columns().stream().anyMatch(MysqlColumn::dependsOnSession);
     }
 
     private boolean hasUnsignedKey() {

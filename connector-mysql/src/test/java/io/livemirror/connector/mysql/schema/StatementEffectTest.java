@@ -35,6 +35,7 @@ class StatementEffectTest {
             ALTER TABLE a MODIFY amount decimal(5,1) | [] | [a] | []
             ALTER TABLE a MODIFY amount decimal(9,3), ADD INDEX (amount) | [] | [] | []
             ALTER TABLE a ADD token text DEFAULT (uuid()) | [] | [] | []
+            ALTER TABLE a ADD path varchar(9) DEFAULT 'a\\\\b', DROP summary | [] | [] | []
             ALTER TABLE a MODIFY body text NULL | [] | [] | []
             ALTER TABLE a MODIFY body text NOT NULL COMMENT 'Markdown' | [] | [] | []
             ALTER TABLE a MODIFY summary text CHARACTER SET utf8mb3 | [] | [] | []
@@ -77,6 +78,8 @@ class StatementEffectTest {
             extra int GENERATED ALWAYS AS (hour(`paid_at`)) STORED | ALTER TABLE a ADD CHECK (id > 0) | true | true
             extra int GENERATED ALWAYS AS (hour(`paid_at`)) STORED | ALTER TABLE a ADD note text | false | false
             extra int GENERATED ALWAYS AS (hour(`paid_at`)) STORED | CREATE INDEX i ON a (extra) | false | false
+            extra int AS (length(concat(name, '\\n'))) STORED | ALTER TABLE a ADD CHECK (id > 0) | true | true
+            extra int AS (length(concat(name, 'n'))) STORED | ALTER TABLE a ADD CHECK (id > 0) | false | true
             extra int AS (if(paid_at IS NULL, 1, NULL)) STORED | ALTER TABLE a ADD CHECK (id > 0) | false | true
             """)
     void copyChangesGeneratedValuesAndTimestamps(
