@@ -8,7 +8,6 @@ import io.livemirror.catalog.CatalogStore;
 import io.livemirror.catalog.ClusterIdentity;
 import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.catalog.SourceDefinition;
-import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.TableFile;
 import io.livemirror.cluster.backup.BackupManifest;
 import io.livemirror.cluster.recovery.StoredSnapshots;
@@ -89,13 +88,11 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
                     .append(describeNextStep(
                             Objects.requireNonNull(catalog.sources().get(cut.sourceId())), cut));
         }
-        for (TableDefinition table : catalog.tables().values()) {
-            if (catalog.bindings().getOrigin(table.schema().id()).validFromMicros().entrySet().stream()
-                    .anyMatch(entry -> entry.getValue() > manifest.cutMicros() && isActive(catalog, entry.getKey()))) {
-                summary.append("\nTable %s cannot be read until its sources are resumed."
-                        .formatted(table.schema().formatName()));
-            }
-        }
+        backups.readCompleteness(backup)
+                .incompleteTables()
+                .forEach(table -> summary.append('\n')
+                        .append(table.formatWarning())
+                        .append(" Resume the source, or restore another backup with --backup."));
         CatalogStore catalogs = new CatalogStore(target);
         if (catalogs.findNewestVersion() > 0 || !catalogs.create(catalog)) {
             throw new LivemirrorException(
@@ -104,11 +101,6 @@ public record BackupRestorer(BackupStore backups, ObjectStore target) {
         }
         catalogs.writeTombstone(catalog.version() - 1);
         return summary.toString();
-    }
-
-    private static boolean isActive(Catalog catalog, int sourceId) {
-        SourceDefinition source = catalog.sources().get(sourceId);
-        return source != null && !source.staged() && !source.finished();
     }
 
     private long copyObject(StoredBackup backup, String key) throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import io.livemirror.cluster.backup.BackupService;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.objectstore.ObjectStore;
+import io.livemirror.server.backup.BackupCompleteness.IncompleteTable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
@@ -17,7 +18,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -51,13 +54,19 @@ public record BackupStore(ObjectStore store) {
 
     /**
      * Deletes all but the newest {@code keptCount} backups of {@code incarnationId}, with the objects that only they use. It
-     * also deletes each damaged manifest that is older than the kept ones.
+     * also deletes each damaged manifest that is older than the kept ones. If a table is incomplete in all kept backups, the
+     * newest backup with a complete copy remains too. Returns a message for each such backup.
      */
-    void deleteOldBackups(String incarnationId, int keptCount) throws IOException {
-        deleteOldBackups(incarnationId, keptCount, Instant.now());
+    List<String> deleteOldBackups(String incarnationId, int keptCount)
+            throws IOException, InterruptedException, ExecutionException {
+        return deleteOldBackups(incarnationId, keptCount, Instant.now());
     }
 
-    void deleteOldBackups(String incarnationId, int keptCount, Instant now) throws IOException {
+    List<String> deleteOldBackups(String incarnationId, int keptCount, Instant now)
+            throws IOException, InterruptedException, ExecutionException {
+        List<String> messages = new ArrayList<>();
+        // The incomplete tables of the newest backup, until another has a complete copy.
+        List<IncompleteTable> missingTables = null;
         List<String> oldNames = new ArrayList<>();
         List<String> keptNames = new ArrayList<>();
         // This also completes the deletions that were interrupted.
@@ -67,11 +76,36 @@ public record BackupStore(ObjectStore store) {
             StoredBackup backup = findManifest(name);
             if (backup == null) {
                 (newerCount < keptCount ? keptNames : oldNames).addFirst(name);
-            } else if (backup.manifest().incarnationId().equals(incarnationId) && newerCount++ >= keptCount) {
+                continue;
+            }
+            if (!backup.manifest().incarnationId().equals(incarnationId)) {
+                keptNames.add(name);
+                continue;
+            }
+            BackupCompleteness completeness =
+                    missingTables == null || !missingTables.isEmpty() ? findCompleteness(name, backup) : null;
+            List<IncompleteTable> foundTables = List.of();
+            if (completeness != null && missingTables == null) {
+                missingTables = new ArrayList<>(completeness.incompleteTables());
+            } else if (completeness != null && missingTables != null) {
+                foundTables = missingTables.stream()
+                        .filter(completeness::hasCompleteCopy)
+                        .toList();
+                missingTables.removeIf(completeness::hasCompleteCopy);
+            }
+            if (newerCount++ < keptCount) {
+                keptNames.add(name);
+            } else if (foundTables.isEmpty()) {
                 oldNames.addFirst(name);
                 unusedKeys.addAll(backup.listStoredKeys());
             } else {
                 keptNames.add(name);
+                messages.add("Kept backup %s too, which has the newest complete copy of: %s."
+                        .formatted(
+                                name,
+                                foundTables.stream()
+                                        .map(table -> table.schema().formatName())
+                                        .collect(Collectors.joining(", "))));
             }
         }
         Set<String> keptKeys = listStoredKeys(keptNames);
@@ -91,6 +125,27 @@ public record BackupStore(ObjectStore store) {
             if (key.equals(deletionKey) || key.compareTo(oldestKey) < 0) {
                 store.delete(key);
             }
+        }
+        return messages;
+    }
+
+    BackupCompleteness readCompleteness(StoredBackup backup)
+            throws IOException, InterruptedException, ExecutionException {
+        return BackupCompleteness.readCompleteness(
+                backup.manifest(), (key, offset) -> readChunk(backup.getStoredKey(key), offset));
+    }
+
+    /** Returns null if a checkpoint of {@code backup} is damaged, or another command has deleted it. */
+    private @Nullable BackupCompleteness findCompleteness(String name, StoredBackup backup)
+            throws IOException, InterruptedException, ExecutionException {
+        try {
+            return readCompleteness(backup);
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof NoSuchFileException || e.getCause() instanceof UnreadableFileException) {
+                LoggerFactory.getLogger(BackupStore.class).debug("Cannot read the checkpoints of backup {}", name, e);
+                return null;
+            }
+            throw e;
         }
     }
 
