@@ -27,12 +27,12 @@ parser.add_argument("--case", choices=MIGRATIONS, default="late_source")
 parser.add_argument("--control", action="store_true")
 OPTIONS = parser.parse_args()
 LAG_MICROS, ROW_COUNT, MIN_RETRY_SECONDS = 15_000_000, 20_000, 40
-LOAD_ROWS_PER_SECOND = {"reload": 1000, "long_reload": 50}
 QUERY = "SELECT count(id), sum(amount) FROM account"
 EXPECTED_ROWS = [(str(ROW_COUNT), str(ROW_COUNT))]
 
 
 def main() -> tuple[bool, str]:
+    is_long_reload = OPTIONS.case == "long_reload" and not OPTIONS.control
     with create_fault_cluster() as cluster:
         for source in cluster.start_cluster(node_count=1, source_count=int(OPTIONS.case == "late_source")):
             source.clock_offset = -LAG_MICROS
@@ -43,22 +43,21 @@ def main() -> tuple[bool, str]:
         server.initialize_directory()
         server.start_server()
         database = Database(server, "postgres")
-        database.execute_sql("CREATE TABLE account (id int PRIMARY KEY, amount int)", f"INSERT INTO account SELECT n, 1 FROM generate_series(1, {ROW_COUNT}) n",
+        database.execute_sql("CREATE TABLE account (id int PRIMARY KEY, amount int)", f"INSERT INTO account SELECT n, 1 FROM generate_series(1, {1 if is_long_reload else ROW_COUNT}) n",
                              "CREATE TABLE event (id serial PRIMARY KEY)", "CREATE PUBLICATION mirror FOR ALL TABLES")
-        cluster.execute_sql(1, f"CREATE SOURCE shop FROM POSTGRES '{database.format_url()}' PUBLICATION 'mirror'")
+        options = f"WITH (load_rows_per_second = {50 if is_long_reload else 1000})" * (OPTIONS.case != "late_source")
+        cluster.execute_sql(1, f"CREATE SOURCE shop FROM POSTGRES '{database.format_url()}' PUBLICATION 'mirror' {options}")
 
         def wait_for_rows() -> None:
             timestamp = get_micros()
             wait_until(lambda: cluster.query_at(1, timestamp, QUERY).rows == EXPECTED_ROWS, "the original cluster has table account", 90)
 
         with repeat_action(lambda: database.execute_sql("INSERT INTO event DEFAULT VALUES"), 0.05):
-            wait_for_rows()
-            is_long_reload = OPTIONS.case == "long_reload" and not OPTIONS.control
             if is_long_reload:
+                wait_until(lambda: cluster.execute_sql(1, QUERY).rows == [("1", "1")], "the first row is loaded", 90)
                 earlier_name, = re.findall(r"Backup (\S+) has", run_backup(cluster)[1])
-            if OPTIONS.case in LOAD_ROWS_PER_SECOND:
-                cluster.execute_sql(1, f"ALTER SOURCE shop SET (load_rows_per_second = {LOAD_ROWS_PER_SECOND[OPTIONS.case]})")
-                wait_for_rows()
+                database.execute_sql(f"INSERT INTO account SELECT n, 1 FROM generate_series(2, {ROW_COUNT}) n")
+            wait_for_rows()
             for statement in () if OPTIONS.control else MIGRATIONS[OPTIONS.case]:
                 time.sleep(1)
                 database.execute_sql(statement)
