@@ -113,7 +113,7 @@ final class Elections {
                 log.isBlank());
         round.tails.setUnconfirmedIndex(node.getNodeId(), log.getUnconfirmedIndex());
         if (!preVote) {
-            group.enterTerm(log.getTerm() + 1, true);
+            group.enterTerm(log.getTerm() + 1, log.getLastIndex() == 0);
         }
         ballot = round;
         requestedIndex = log.getLastIndex();
@@ -144,7 +144,8 @@ final class Elections {
         boolean granted = isDivergent
                 ? log.isRemovalCoveredBy(request.lastTerm(), request.lastIndex())
                 : log.isCoveredBy(request.lastTerm(), request.lastIndex() + missingEntries.size());
-        boolean blank = log.isBlank();
+        // This member discards its log as it enters a later epoch.
+        boolean blank = log.isBlank() || GroupRecovery.computeEpochTerm(request.term()) > log.getTerm();
         if (request.preVote()) {
             granted &= request.term() >= log.getTerm() && !hasLiveLeader();
             if (granted && !yieldedToCandidate) {
@@ -156,7 +157,7 @@ final class Elections {
             // A repeated request is refused too: its sender may have led this term before it lost its disk.
             granted &= request.term() > log.getTerm();
             if (request.term() > log.getTerm()) {
-                group.enterTerm(request.term(), granted);
+                group.enterTerm(request.term(), granted && request.lastIndex() == 0);
             }
             if (granted) {
                 supportedCandidateId = senderId;

@@ -26,7 +26,13 @@ public final class GroupLog {
     private final HeaderPool headerPool;
     private final long maxEntryCount;
     private long term;
+
+    /**
+     * Whether the log was empty or discarded, and this member has since neither been confirmed nor voted for an empty log.
+     * Other votes and entries do not end that: they can come from a member that lacks what this one has lost.
+     */
     private boolean blank = true;
+
     private boolean confirmed;
 
     /** The first entry with a digest that this member has appended since it was last confirmed. */
@@ -182,7 +188,10 @@ public final class GroupLog {
 
     void setConfirmed(boolean isConfirmed) {
         confirmed = isConfirmed;
-        if (confirmed && unconfirmedIndex != Long.MAX_VALUE) {
+        // A member of a new group is confirmed in term 0, and saves its state as it enters the first term.
+        boolean mustSave = confirmed && (unconfirmedIndex != Long.MAX_VALUE || (blank && term > 0));
+        blank &= !confirmed;
+        if (mustSave) {
             unconfirmedIndex = Long.MAX_VALUE;
             promiseRecordNumber = saveState(false);
         }
@@ -290,18 +299,14 @@ public final class GroupLog {
         return candidate;
     }
 
-    /** Enters {@code newTerm}. {@code votes} records that this member grants its vote in it. */
-    void setTerm(long newTerm, boolean votes) {
+    /** Enters {@code newTerm}. {@code startsHistory} records that this member votes for an empty log in it, or leads a new epoch. */
+    void setTerm(long newTerm, boolean startsHistory) {
         term = newTerm;
-        blank &= !votes;
+        blank &= !startsHistory;
         promiseRecordNumber = saveState(false);
     }
 
     void append(LogEntry entry) {
-        if (blank) {
-            blank = false;
-            saveState(false);
-        }
         long digest = computeDigest(getLastTerm(), getDigest(getLastIndex()), entry);
         if (!confirmed && digest != 0 && getLastIndex() + 1 < unconfirmedIndex) {
             unconfirmedIndex = getLastIndex() + 1;
@@ -337,7 +342,6 @@ public final class GroupLog {
     void install(Snapshot newSnapshot) {
         hadDurableEntry = hasDurableEntry();
         snapshot = newSnapshot;
-        blank = false;
         firstOrderedIndex = 0;
         entries.releaseAllHeaders();
         entries = new EntryTable(snapshot.index() + 1, headerPool);
@@ -354,6 +358,7 @@ public final class GroupLog {
     void discard(long committedTerm, long committedIndex) {
         removalTerm = committedTerm;
         removalIndex = committedIndex;
+        blank = true;
         install(Snapshot.createEmpty(List.of()));
     }
 

@@ -363,6 +363,7 @@ final class Leadership {
      * once it reaches {@code confirmationIndex}. The votes cannot matter once every majority that includes it has
      * another member that was still in this term after the restart. If a writer can have given the members different entries,
      * that member must also have this leader's or abstain, or it could have committed others with the follower's earlier process.
+     * Two blank members are no witnesses for each other, because they may have saved entries under a later leader.
      */
     private boolean canConfirm(FollowerProgress follower) {
         if (follower.incarnation == 0
@@ -377,6 +378,7 @@ final class Leadership {
         for (FollowerProgress other : followers) {
             if (other.nodeId != follower.nodeId
                     && isVoter(other)
+                    && !(follower.hasFlag(MemberFlags.BLANK) && other.hasFlag(MemberFlags.BLANK))
                     && other.acknowledgedSequence >= follower.confirmationSequence
                     && Math.max(computeVerifiedIndex(other), acceptsAbstention ? other.abstentionIndex : 0)
                             >= witnessIndex) {

@@ -51,6 +51,8 @@ final class MemberFlags {
     static final int MEMORY_MOSTLY_USED = 1 << 19;
     /** Its application has no memory for more rows. Only a leader that appends by itself reads this. Release 0.5.0 does not set it. */
     static final int MEMORY_FULL = 1 << 20;
+    /** It has not been confirmed since its log was empty. Release 0.5.0 neither sets nor reads this. */
+    static final int BLANK = 1 << 21;
 
     private MemberFlags() {}
 

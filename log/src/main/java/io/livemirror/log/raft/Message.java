@@ -93,7 +93,7 @@ sealed interface Message {
      * Answers the request with {@code electionId}.
      *
      * @param unsynced whether the voter's disk is stalled, so that a crash can make it forget this vote
-     * @param blank whether the voter's disk has no record of any vote or entry
+     * @param blank whether the voter has not been confirmed since its log was empty
      * @param learner whether it has no leader and, as far as its log says, no vote
      * @param missingEntries what the voter has after the last entry of the request. The vote counts once the candidate has them too.
      */

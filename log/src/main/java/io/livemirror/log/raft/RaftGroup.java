@@ -625,12 +625,12 @@ public final class RaftGroup {
         return node.sendsUnsyncedResults() && !log.arePromisesDurable();
     }
 
-    void enterTerm(long term, boolean votes) {
+    void enterTerm(long term, boolean startsHistory) {
         resign();
         forgetLeader();
         followerRole = null;
         boolean entersEpoch = GroupRecovery.computeEpochTerm(term) > getTerm();
-        log.setTerm(term, votes);
+        log.setTerm(term, startsHistory);
         elections.discardBallot();
         if (entersEpoch) {
             // A forced leader may lack entries that this member has committed.
@@ -690,6 +690,7 @@ public final class RaftGroup {
                 | (hasApplicationBackpressure && leadership != null ? MemberFlags.STOPS_WRITER : 0)
                 | (isConnectorCutOff ? MemberFlags.CONNECTOR_CUT_OFF : 0)
                 | (followerRole != null && followerRole.hasDiverged() ? MemberFlags.DIVERGED : 0)
+                | (log.isBlank() ? MemberFlags.BLANK : 0)
                 | (isConfirmed() ? MemberFlags.CONFIRMED : 0);
     }
 
