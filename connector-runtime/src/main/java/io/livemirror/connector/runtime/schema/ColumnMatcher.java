@@ -65,6 +65,9 @@ final class ColumnMatcher {
         for (PublishedColumn column : table.columns()) {
             if (previous != null && previous.source().findColumn(column.number()) == null) {
                 retiredColumnIds.addAll(mirrored.retireDroppedColumns(column.name()));
+                if (mayReplaceExcludedColumn(column, previous)) {
+                    mirrored.origin.excludedColumnNames.add(column.name());
+                }
             }
         }
         for (PublishedColumn column : table.columns()) {
@@ -175,6 +178,21 @@ final class ColumnMatcher {
         if (columnIds.containsKey(column.number())) {
             mirrored.origin.excludedColumnNames.remove(column.name());
         }
+    }
+
+    /**
+     * Returns whether an excluded column that is gone can have had the name of the new {@code column}, because a rename has freed that
+     * name since {@code old} (journal/bugs/access76-backfill-of-a-renamed-excluded-column.md).
+     */
+    private boolean mayReplaceExcludedColumn(PublishedColumn column, TableMapping old) {
+        List<PublishedColumn> oldColumns = old.source().columns();
+        return !table.keyNames().contains(column.name())
+                && oldColumns.stream()
+                        .anyMatch(
+                                other -> other.name().equals(column.name()) && table.findColumn(other.number()) != null)
+                && oldColumns.stream()
+                        .anyMatch(other -> mirrored.origin.excludedColumnNames.contains(other.name())
+                                && table.findColumn(other.number()) == null);
     }
 
     private boolean takesExcludedName(PublishedColumn column) {

@@ -55,6 +55,7 @@ public final class PublicationReconciler {
      * @param reloadCounts gives the number of RELOAD TABLE statements so far for a mirrored table's id
      * @param hasIrreplaceableRows tests whether a mirrored table can have rows of a source that cannot load them again
      * @param isStreamCurrent whether the stream has passed the reading that {@code mappings} come from
+     * @param vanishedOids the mapped tables that the session's first reading lacked, so that their last DDL is unknown
      * @param nextMicros no lower than the timestamp of the log's transaction that will apply the results
      */
     public record Input(
@@ -71,6 +72,7 @@ public final class PublicationReconciler {
             CopyFinder copyFinder,
             ColumnFill.Preparer fillPreparer,
             boolean isStreamCurrent,
+            Set<Integer> vanishedOids,
             LongSupplier nextMicros) {}
 
     /** Reads the mirror. */

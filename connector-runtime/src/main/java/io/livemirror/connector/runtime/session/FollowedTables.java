@@ -96,6 +96,9 @@ public final class FollowedTables {
 
     private boolean hasCheckedProvisionalTables;
 
+    /** See {@link PublicationReconciler.Input}. It stays empty for a database whose log has the DDL. */
+    private final Set<Integer> vanishedOids = new HashSet<>();
+
     /** The reading that the mappings come from, or null before the session's first. */
     private @Nullable PublishedTables reconciledPublication;
 
@@ -394,6 +397,7 @@ public final class FollowedTables {
                 new ColumnCopyFinder(context, this),
                 filler,
                 isStreamCurrent,
+                vanishedOids,
                 this::getNextMicros);
     }
 
@@ -700,6 +704,10 @@ public final class FollowedTables {
             return;
         }
         hasCheckedProvisionalTables = true;
+        if (publication.findDatabaseOids() != null) {
+            vanishedOids.addAll(getSourceTablesByOid().keySet());
+            vanishedOids.removeAll(AffectedTables.mapTablesByOid(publication).keySet());
+        }
         Catalog catalog = context.catalogs().getCatalog();
         AffectedTables affected = createAffectedTables(catalog);
         Set<Integer> alteredIds = affected.findAlteredIds(publication, sizes);

@@ -229,6 +229,7 @@ class ColumnLineageTest {
                             .collect(Collectors.toSet()),
                     (_, _) -> true,
                     true,
+                    Set.of(),
                     () -> 1);
             Map<String, TableMapping> results = new HashMap<>();
             PublicationReconciler.reconcileTables(input, editor)

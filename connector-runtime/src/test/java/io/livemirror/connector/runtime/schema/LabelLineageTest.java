@@ -303,6 +303,7 @@ class LabelLineageTest {
                     (_, _, _) -> Set.of(),
                     (_, _) -> true,
                     true,
+                    Set.of(),
                     () -> 1);
             Map<String, TableMapping> results = new HashMap<>();
             PublicationReconciler.reconcileTables(input, editor)

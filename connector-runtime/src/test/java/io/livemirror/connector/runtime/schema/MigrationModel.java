@@ -23,11 +23,13 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Shards whose catalogs are reconciled with a mirror's, without servers or rows. */
@@ -153,8 +155,12 @@ final class MigrationModel {
         /** Whether the connector stops between each edit of the catalog and the log's entry, and so repeats the reading. */
         boolean repeatsReadings;
 
+        /** Whether a reading lists the OIDs of the database's tables, as PostgreSQL's does. */
+        boolean hasOids;
+
         private final Map<Integer, Integer> reloadCounts = new HashMap<>();
         private Map<String, TableMapping> mappings = Map.of();
+        private final Set<Integer> vanishedOids = new HashSet<>();
         private boolean identifiesTablesByLog;
         private int nextOid = 16384;
 
@@ -164,7 +170,7 @@ final class MigrationModel {
         }
 
         /**
-         * In {@code migration}, +t creates, -t drops and t>u renames a table, t@p attaches t to p, and t.+a, t.-a and t.a>b alter
+         * In {@code migration}, +t creates, -t drops and t>u renames a table, u=t replaces u by a copy of t, t@p attaches t to p, and t.+a, t.-a and t.a>b alter
          * the columns of t. A semicolon separates statements, and a space is also a reading.
          */
         void runMigration(String migration) {
@@ -194,6 +200,18 @@ final class MigrationModel {
             runMigration(transaction);
         }
 
+        /** Runs {@code transaction} before the first reading of a new session. */
+        void runMigrationDuringOutage(String transaction) {
+            List.of(transaction.split(";", -1)).forEach(this::executeStatement);
+            mappings.values()
+                    .forEach(mapping -> vanishedOids.add(mapping.source().oid()));
+            tables.values().forEach(table -> vanishedOids.remove(table.oid));
+            if (repeatsReadings) {
+                reconcileTables();
+            }
+            reconcileShards();
+        }
+
         void reloadTable(String name) {
             int tableId = getTableId(name);
             TableOrigin.Builder origin =
@@ -209,7 +227,14 @@ final class MigrationModel {
 
         private void executeStatement(String statement) {
             String[] operands = statement.split("[.>@]", 2);
-            if (statement.contains(".")) {
+            if (statement.contains("=")) {
+                String[] names = statement.split("=", 2);
+                Table copy = new Table(nextOid++);
+                copy.columnNames.clear();
+                copy.maxColumnNumber = 0;
+                tables.get(names[1]).columnNames.values().forEach(name -> copy.alterColumn("+" + name));
+                tables.put(names[0], copy);
+            } else if (statement.contains(".")) {
                 tables.get(operands[0]).alterColumn(operands[1]);
             } else if (statement.contains(">")) {
                 tables.put(operands[1], tables.remove(operands[0]));
@@ -234,7 +259,9 @@ final class MigrationModel {
             tables.forEach((name, table) -> published.add(table.describeTable(name)));
             PublicationReconciler.Input input = new PublicationReconciler.Input(
                     sourceId,
-                    identifiesTablesByLog ? new LoggedTables(published) : new TestTables(published),
+                    identifiesTablesByLog
+                            ? new LoggedTables(published)
+                            : hasOids ? new CatalogTables(published) : new TestTables(published),
                     new MemberSizes(Set.of(), Set.of(), 0, 0, Map.of()),
                     mappings,
                     null,
@@ -246,12 +273,20 @@ final class MigrationModel {
                     (_, _, _) -> Set.of(),
                     (_, _) -> true,
                     true,
+                    vanishedOids,
                     () -> 1);
             Map<String, TableMapping> results = new TreeMap<>();
             PublicationReconciler.reconcileTables(input, editor)
                     .forEach((name, result) -> results.put(
                             name, result.mapping().withLoaded(result.mapping().problem() == null)));
             return results;
+        }
+    }
+
+    private record CatalogTables(List<PublishedTable> tables) implements PublishedTables {
+        @Override
+        public Set<Integer> findDatabaseOids() {
+            return tables.stream().map(PublishedTable::oid).collect(Collectors.toSet());
         }
     }
 
@@ -285,7 +320,7 @@ final class MigrationModel {
         private PublishedTable describeTable(String name) {
             List<PublishedColumn> columns = new ArrayList<>();
             columnNames.forEach((number, columnName) -> columns.add(
-                    new PublishedColumn(number, columnName, 23, -1, DataType.INTEGER, null, "", List.of(), false)));
+                    new PublishedColumn(number, columnName, 23, -1, DataType.INTEGER, null, "1", List.of(), false)));
             return new PublishedTable(
                     oid,
                     "public",

@@ -483,6 +483,18 @@ class NameMatchingTest {
         assertThat(model.queryTable("copy")).isEqualTo(REFUSED);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"t.amount>x;t.secret>amount;t.x>secret", "t.amount>old;t.secret>amount"})
+    void backfillOfARenamedExcludedColumnStaysOut(String renames) {
+        excludeColumn("t", "secret");
+        for (Shard shard : model.shards) {
+            shard.runMigration(renames + ";t.+copy;t.-amount;t.copy>amount");
+            assertThat(model.findColumnId("t", "amount")).isZero();
+        }
+        addColumn("t", "amount");
+        assertThat(model.queryColumn("t", "amount")).isEqualTo("amount amount");
+    }
+
     private void excludeColumn(String tableName, String columnName) {
         TableEditor table = TableEditor.alterTable(model.findTable(tableName));
         table.dropColumn(columnName);
