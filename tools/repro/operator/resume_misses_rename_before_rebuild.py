@@ -3,6 +3,7 @@
 
 After the restore and RESUME, the former column's view and grant must not read the new column. They may fail.
 --case outage stops the node during those migrations instead, and --case running keeps it up. --control omits the replacement.
+--exchange gives the name to an existing column instead, which leaves the same names.
 """
 
 import argparse
@@ -16,9 +17,12 @@ from postgres_source import Database, Server
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--case", choices=("restore", "outage", "running"), default="restore")
+parser.add_argument("--exchange", action="store_true")
 parser.add_argument("--control", action="store_true")
 OPTIONS = parser.parse_args()
 RENAME = ("ALTER TABLE person RENAME code TO old_code", "ALTER TABLE person ADD COLUMN code text", "UPDATE person SET code = 'secret'")
+if OPTIONS.exchange:
+    RENAME = (RENAME[0], "ALTER TABLE person RENAME city TO code", "ALTER TABLE person RENAME old_code TO city", RENAME[2])
 REBUILD = ("CREATE TABLE copied (LIKE person INCLUDING ALL); INSERT INTO copied TABLE person; DROP TABLE person; ALTER TABLE copied RENAME TO person",)
 
 
