@@ -15,3 +15,4 @@ Each role with a grant on the table then read the excluded values. A mirror that
 
 **Not detected.** If the mirrored column is dropped too, the reading equals that of its own backfill beside a drop of the excluded one.
 Excluding the name then would end the views of a valid migration, so the new column counts as data.
+That is a reading of the code: in one run of that sequence during an outage, the new column stayed excluded.
