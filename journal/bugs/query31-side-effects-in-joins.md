@@ -13,6 +13,7 @@
 **Rejected.** Deferring a `WITH` query that a hash join reads. The join skipped it beside an empty input, and ran two of them in reverse order, where PostgreSQL and 0.5.0 do neither.
 
 **Cost.** Only statements with a side effect have other plans. A condition on the value of such a `WITH` query is tested on the gateway.
+`x IN (SELECT ... FROM c)` over such a query searches an array for each row (QUERY58): 30,000 rows on both sides exceed a timeout of 2 s, against 0.4 s in 0.5.0 and 0.1 s with `EXISTS`.
 
 **Tests.** `SetConfigTest.readsSettingsInTheOrderOfEvaluation`, and `sql/side_effects_differ_from_postgres.py --case per_row`.
 Of 531 written and generated statements, 59 differed from PostgreSQL 18 before, and 21 of those do now, all in their effects alone.

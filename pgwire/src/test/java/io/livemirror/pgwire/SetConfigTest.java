@@ -94,6 +94,7 @@ class SetConfigTest extends ServerTestBase {
                 WITH c AS (SELECT set_config('a.b', n::text, true) v FROM generate_series(2, 9) n) SELECT v FROM c WHERE v > '3' LIMIT 2 -> 4;5 -> 5
                 WITH c AS (SELECT set_config('a.b', '2', true) v) SELECT count(*) FROM c WHERE v IN (SELECT n::text FROM generate_series(1, 0) n) -> 0 -> 2
                 WITH c AS (SELECT set_config('a.b', '2', true) v), d AS (SELECT set_config('a.b', '3', true) w) SELECT v, w FROM c, d -> 2|3 -> 3
+                WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 + (random() * 0)::int / (9 - n) FROM r) SELECT n FROM r WHERE n > 2 LIMIT 2 -> 3;4 -> 1
                 """.lines().toList();
         SoftAssertions assertions = new SoftAssertions();
         for (String line : lines) {

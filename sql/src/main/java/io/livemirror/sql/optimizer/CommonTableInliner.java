@@ -39,11 +39,15 @@ record CommonTableInliner(ColumnAllocator allocator) {
         long scanCount = node.getSecondInput().listOperators().stream()
                 .filter(operator -> isScanOf(operator, with))
                 .count();
-        if (scanCount == 1 && definition.hasSideEffect() && scansOnce(node.getSecondInput(), with)) {
-            // As in PostgreSQL, a LIMIT of the only reader ends the side effects, and its conditions do not reach them.
+        boolean isRepeatable = definition.listExpressions().stream().noneMatch(ExpressionProperties::isVolatile);
+        boolean isVolatileRecursion = !isRepeatable
+                && definition.listOperators().stream().anyMatch(LogicalOperator.RecursiveUnion.class::isInstance);
+        if (scanCount == 1
+                && (isVolatileRecursion || definition.hasSideEffect())
+                && scansOnce(node.getSecondInput(), with)) {
+            // As in PostgreSQL, the only reader's LIMIT ends the definition, and its conditions do not reach it.
             return replaceScans(node, with, LogicalNode.of(LogicalOperator.Limit.ZERO_OFFSET, definition), false);
         }
-        boolean isRepeatable = definition.listExpressions().stream().noneMatch(ExpressionProperties::isVolatile);
         if (scanCount > 0
                 && (!isRepeatable
                         || Boolean.TRUE.equals(with.materialized())
