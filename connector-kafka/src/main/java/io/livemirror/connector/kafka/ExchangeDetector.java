@@ -62,7 +62,7 @@ final class ExchangeDetector {
     private static final String PROBLEM_PREFIX = "can have been renamed from ";
 
     private final Catalog catalog;
-    private final Map<Integer, TableMapping> mappingsByOid = new HashMap<>();
+    private final Map<Integer, TableMapping> mappingsByOid;
     private final RowSampler sampler;
     private final StreamTracker tracker;
     private final SnapshotScan scan;
@@ -81,7 +81,7 @@ final class ExchangeDetector {
             StreamTracker tracker,
             SnapshotScan scan) {
         this.catalog = catalog;
-        mappings.forEach(mapping -> mappingsByOid.put(mapping.source().oid(), mapping));
+        mappingsByOid = TableMapping.mapPublishedByOid(mappings);
         this.sampler = sampler;
         this.tracker = tracker;
         this.scan = scan;

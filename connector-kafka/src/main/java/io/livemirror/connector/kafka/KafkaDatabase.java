@@ -3,6 +3,7 @@ package io.livemirror.connector.kafka;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.runtime.schema.MappingState;
+import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.connector.runtime.session.ChangeStream;
 import io.livemirror.connector.runtime.session.ConnectorContext;
 import io.livemirror.connector.runtime.session.DatabaseSession;
@@ -12,7 +13,6 @@ import io.livemirror.connector.runtime.session.PendingTableRecorder;
 import io.livemirror.connector.runtime.session.SessionScope;
 import io.livemirror.connector.runtime.session.SourceDatabase;
 import io.livemirror.connector.runtime.session.SourceReload;
-import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.core.error.LivemirrorException;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -267,8 +267,8 @@ final class KafkaDatabase implements SourceDatabase {
         }
 
         private static String describeMissingSnapshot(FollowedTables followed) {
-            return followed.getSourceTablesByOid().values().stream()
-                    .map(PublishedTable::keyProblem)
+            return TableMapping.mapPublishedByOid(followed.getMappings().values()).values().stream()
+                    .map(mapping -> mapping.source().keyProblem())
                     .filter(problem -> problem != null && problem.startsWith(TransactionMerger.GAP_PREFIX))
                     .map(problem -> "each table " + problem)
                     .findFirst()

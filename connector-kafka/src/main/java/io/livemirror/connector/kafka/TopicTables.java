@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.livemirror.catalog.TableBinding;
 import io.livemirror.connector.runtime.schema.LostRenames;
 import io.livemirror.connector.runtime.schema.TableExposure;
+import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.connector.runtime.session.ConnectorContext;
 import io.livemirror.connector.runtime.session.FollowedTable;
 import io.livemirror.connector.runtime.session.FollowedTables;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,8 +88,9 @@ final class TopicTables {
         this.context = context;
         this.tables = tables;
         refusals = new SnapshotRefusals(context, tables);
-        Map<Integer, PublishedTable> savedByOid = tables.getSourceTablesByOid();
-        savedByOid.values().forEach(table -> definitions.put(table.formatName(), table));
+        Map<Integer, TableMapping> savedByOid =
+                TableMapping.mapPublishedByOid(tables.getMappings().values());
+        savedByOid.values().forEach(mapping -> definitions.put(mapping.source().formatName(), mapping.source()));
         if (snapshot == null) {
             definitions.replaceAll((_, table) -> applyBinding(table));
             return;
@@ -99,7 +102,9 @@ final class TopicTables {
         // An interrupted load can have given the bindings the new names already, so they match only unchanged names.
         matched.forEach((name, table) -> definitions.put(
                 name,
-                keepsNames(Objects.requireNonNull(savedByOid.get(table.oid())), table) ? applyBinding(table) : table));
+                keepsNames(Objects.requireNonNull(savedByOid.get(table.oid())).source(), table)
+                        ? applyBinding(table)
+                        : table));
         for (RecordShape shape : snapshot.shapes()) {
             if (!definitions.containsKey(shape.formatName()) && !tracker.isSilent(shape)) {
                 definitions.put(shape.formatName(), deriveDefinition(null, shape, true));
@@ -488,16 +493,9 @@ final class TopicTables {
     }
 
     private PublishedTable deriveDefinition(@Nullable PublishedTable previous, RecordShape shape, boolean isFirst) {
-        int newOid = Math.max(
-                PublishedTable.FIRST_USER_OID,
-                definitions.values().stream()
-                                .mapToInt(PublishedTable::oid)
-                                .max()
-                                .orElse(0)
-                        + 1);
         PublishedTable old = previous == null
                 ? PublishedTable.createPlain(
-                        newOid, shape.schemaName(), shape.getMirroredName(), List.of(), List.of(), null, 0, 0)
+                        findUnusedOid(), shape.schemaName(), shape.getMirroredName(), List.of(), List.of(), null, 0, 0)
                 : previous;
         List<PublishedColumn> columns = new ArrayList<>();
         List<String> omittedNames = new ArrayList<>();
@@ -555,6 +553,13 @@ final class TopicTables {
                 ? TableSuccession.withMembership(
                         table, TableSuccession.formatMembership(table, tracker.findIdentity(shape), tracker))
                 : table;
+    }
+
+    /** A new table with the OID of a mapping that has no definition any more would count as that table under a new name. */
+    private int findUnusedOid() {
+        return Stream.concat(definitions.values().stream(), tables.getSourceTablesByOid().values().stream())
+                .mapToInt(table -> table.oid() + 1)
+                .reduce(PublishedTable.FIRST_USER_OID, Math::max);
     }
 
     /** Returns whether {@code table} has the name of {@code saved}, and each column of both has its saved name. */

@@ -4,6 +4,8 @@ import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import io.livemirror.connector.runtime.table.RowShape;
 import io.livemirror.core.schema.TableSchema;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -106,6 +108,15 @@ public record TableMapping(
     static TableMapping createUnmirrored(PublishedTable table, @Nullable String problem) {
         return new TableMapping(
                 table, 0, Map.of(), List.of(), 0, false, problem, Set.of(), List.of(), List.of(), false, 0);
+    }
+
+    /** Omits the unpublished {@code mappings}. That of a renamed table's former name has the table's OID, and an outdated definition. */
+    public static Map<Integer, TableMapping> mapPublishedByOid(Collection<TableMapping> mappings) {
+        Map<Integer, TableMapping> mappingsByOid = new HashMap<>();
+        mappings.stream()
+                .filter(mapping -> !PublicationReconciler.isUnpublished(mapping))
+                .forEach(mapping -> mappingsByOid.put(mapping.source.oid(), mapping));
+        return mappingsByOid;
     }
 
     public TableMapping withLoaded(boolean loaded) {
