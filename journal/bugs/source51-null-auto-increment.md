@@ -7,6 +7,6 @@ to reject a NULL, but a table copy gives it the next number.
 
 **Fix.** The attribute clears the nullability, and replacing NULLs in such a column reloads the table.
 
-**Cost.** A Kafka source needs a new snapshot after that statement if Debezium reports the column as optional.
+**Cost.** A Kafka source needs a new snapshot after that statement if the column is nullable ([KAFKA67](kafka67-auto-increment-refused.md)).
 
 **Test.** tools/repro/mysql/online_ddl_misses_changed_values.py, `null_auto_increment`.

@@ -11,8 +11,7 @@ A rule for that mode alone would miss the later copy.
 
 **Cost.** Such a table is reloaded after DDL that can copy it. Through Kafka, it needs a new snapshot after a copy.
 
-**Not covered.** Debezium does not report a statement's `sql_mode`, so a Kafka source assumes the default one for DDL that does not copy.
-Failing each in-place change of such a table would stop sources that are right today.
+[KAFKA66](kafka66-virtual-column-escapes.md) covers DDL that does not copy, through Kafka.
 
 **Tests.** tools/repro/mysql/online_ddl_misses_changed_values.py, `generated_backslash`, `virtual_backslash` and `copy_after_backslash`;
 `StatementEffectTest.copyChangesGeneratedValuesAndTimestamps`.

@@ -63,5 +63,14 @@ def check_global_algorithm(case: Case) -> Outcome:
     return compare_after(case, "SYSTEM", "GLOBAL old_alter_table = ON", "ADD INDEX by_amount (amount)")
 
 
+def check_optimized_backslash(case: Case) -> Outcome:
+    """Under NO_BACKSLASH_ESCAPES, OPTIMIZE TABLE rewrites the expression of a virtual column. Debezium sends no record for it."""
+    case.create_mysql(r"CREATE TABLE item (id int PRIMARY KEY, line varchar(30) AS (concat(id, '\n')))", "INSERT INTO item (id) VALUES (1)")
+    case.start_mirroring()
+    case.execute_sql("SET sql_mode = concat(@@sql_mode, ',NO_BACKSLASH_ESCAPES')" if case.has_trigger else "DO 0",
+                     "FLUSH TABLES item", "OPTIMIZE TABLE item", "FLUSH TABLES item")
+    return case.compare_rows("SELECT * FROM item")
+
+
 run_cases("mysql_session_settings_change_values",
-          [check_zone, check_algorithm, check_observed_zone, check_observed_algorithm, check_global_algorithm])
+          [check_zone, check_algorithm, check_observed_zone, check_observed_algorithm, check_global_algorithm, check_optimized_backslash])

@@ -417,6 +417,9 @@ final class MysqlTables {
                                             (databaseName, name) -> findTraits(
                                                     (databaseName.isEmpty() ? reported.databaseName : databaseName)
                                                             + "." + name)));
+            if (!payload.path("source").path("snapshot").asText("false").equals("false")) {
+                definition = definition.withTraits(definition.traits().withoutImpliedNotNull());
+            }
             Table table = old.withDefinition(definition);
             if (StatementEffect.declaresCascade(sql)) {
                 table = table.withProblem(

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a column's definition adds to {@link TableTraits}. Unlike {@link ColumnClause}, it accepts every definition. */
 final class ColumnDeclaration {
+    /** The suffix of the {@link #expression} of a stored column. */
+    static final String STORED_MARKER = "stored";
+
     private static final Set<String> OPERATORS =
             Set.of("AND", "OR", "XOR", "NOT", "IN", "BETWEEN", "LIKE", "CASE", "WHEN", "THEN", "ELSE");
     private static final String ESCAPED_CHARACTERS = "\\\0\n\r\032";
@@ -26,6 +29,7 @@ final class ColumnDeclaration {
 
     boolean isMoved;
     boolean isNullable = true;
+    boolean isAutoIncrement;
     final boolean isUnsigned;
     private @Nullable String characterSetName;
     private @Nullable String collationName;
@@ -63,8 +67,17 @@ final class ColumnDeclaration {
         } else {
             switch (tokens.readKeyword()) {
                 case "COLLATE" -> collationName = tokens.readToken().text().toLowerCase(Locale.ROOT);
+                case "AUTO_INCREMENT" -> {
+                    // It implies NOT NULL, which only a later NULL overrides.
+                    isAutoIncrement = true;
+                    isNullable = false;
+                }
+                case "NULL" -> isNullable |= isAutoIncrement;
                 case "BINARY" -> isBinary = true;
-                case "STORED" -> evaluatesRows = true;
+                case "STORED" -> {
+                    evaluatesRows = true;
+                    expression = expression == null ? null : expression + STORED_MARKER;
+                }
                 case "FIRST" -> isMoved = true;
                 case "AFTER" -> {
                     isMoved = true;
@@ -88,6 +101,16 @@ final class ColumnDeclaration {
         }
     }
 
+    /**
+     * Under NO_BACKSLASH_ESCAPES, each backslash in the statement is part of the value. An escaped quote does not count, because the
+     * server rejects its stored form in that mode.
+     */
+    private static boolean mayHaveEscapeSequence(SqlTokens.Token literal) {
+        return literal.text().chars().anyMatch(character -> ESCAPED_CHARACTERS.indexOf(character) >= 0)
+                || (literal.hasBackslash()
+                        && literal.text().chars().noneMatch(character -> character == '\'' || character == '"'));
+    }
+
     /** Keeps the divisions, the calls, the literals that the server stores with an escape sequence, and each name whose value counts beyond being NULL. */
     private static String formatExpression(SqlTokens tokens) {
         StringJoiner text = new StringJoiner(" ", " ", " ");
@@ -96,8 +119,7 @@ final class ColumnDeclaration {
             boolean isName = token.kind() == SqlTokens.Kind.WORD || token.kind() == SqlTokens.Kind.QUOTED_NAME;
             if (token.getKeyword().equals("/")) {
                 text.add("/");
-            } else if (token.kind() == SqlTokens.Kind.STRING
-                    && token.text().chars().anyMatch(character -> ESCAPED_CHARACTERS.indexOf(character) >= 0)) {
+            } else if (token.kind() == SqlTokens.Kind.STRING && mayHaveEscapeSequence(token)) {
                 text.add(GenerationExpression.ESCAPE_MARKER);
             } else if (isName
                     && !OPERATORS.contains(token.getKeyword())

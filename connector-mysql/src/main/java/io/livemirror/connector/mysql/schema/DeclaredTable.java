@@ -1,6 +1,7 @@
 package io.livemirror.connector.mysql.schema;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,13 @@ public record DeclaredTable(
     public record Column(
             String name, String type, @Nullable String charsetName, boolean isNullable, boolean isAutoIncrement) {
         /** {@link ReportedAlteration} follows the generated columns. */
-        private MysqlColumn toMysqlColumn(int number) {
+        private MysqlColumn toMysqlColumn(int number, TableTraits traits) {
             MysqlType parsedType = parseType();
             return new MysqlColumn(
                     number,
                     name,
                     parsedType,
-                    isNullable,
+                    isNullable && !name.toLowerCase(Locale.ROOT).equals(traits.notNullColumnName()),
                     isAutoIncrement,
                     false,
                     false,
@@ -50,7 +51,7 @@ public record DeclaredTable(
 
     MysqlTable toMysqlTable(int id, String name) {
         List<MysqlColumn> numberedColumns = IntStream.range(0, columns.size())
-                .mapToObj(index -> columns.get(index).toMysqlColumn(index + 1))
+                .mapToObj(index -> columns.get(index).toMysqlColumn(index + 1, traits))
                 .toList();
         return new MysqlTable(
                 id,

@@ -53,6 +53,8 @@ final class ReportedAlteration {
     /** Whether {@code old_alter_table} makes the statement a copy. It spares one that only renames the table or switches its keys. */
     private boolean altersDefinition;
 
+    private boolean isIndexStatement;
+
     ReportedAlteration(DeclaredTable table, String sql) {
         this.table = table;
         traits = table.traits();
@@ -67,6 +69,7 @@ final class ReportedAlteration {
                 tokens.splitAtCommas().forEach(this::parseClause);
             } else if (tokens.containsKeyword("INDEX") && !tokens.containsKeyword("TABLE")) {
                 altersDefinition = true;
+                isIndexStatement = true;
                 addIndex(tokens);
                 while (!tokens.isAtEnd()) {
                     if (tokens.readKeyword().equals("ALGORITHM")) {
@@ -91,7 +94,8 @@ final class ReportedAlteration {
                 collationNames,
                 renameKeys(traits.expressions()),
                 traits.hasFullTextIndex(),
-                traits.hasFunctionalIndex());
+                traits.hasFunctionalIndex(),
+                newNames.getOrDefault(traits.notNullColumnName(), traits.notNullColumnName()));
         if (convertsTexts) {
             collationNames.replaceAll((_, _) -> collationName);
         }
@@ -120,7 +124,8 @@ final class ReportedAlteration {
 
     /** Returns whether a generated column or a TIMESTAMP can have another value afterwards. */
     boolean mayRecomputeValues(boolean hasFixedTimeZone, boolean hasOldAlterTable) {
-        if (columns.stream().anyMatch(column -> isExpressionInput(column) && !keepsOperand(column))) {
+        if (columns.stream().anyMatch(column -> isExpressionInput(column) && !keepsOperand(column))
+                || mayRewriteVirtualColumn()) {
             return true;
         }
         return mayCopyTable(hasOldAlterTable)
@@ -128,6 +133,14 @@ final class ReportedAlteration {
                         || columns.stream()
                                 .anyMatch(column -> dependsOnSession(column)
                                         || (!hasFixedTimeZone && column.type().kind() == MysqlType.Kind.TIMESTAMP)));
+    }
+
+    /** The text lacks the statement's sql_mode. Under NO_BACKSLASH_ESCAPES, any algorithm turns an escape sequence into plain characters. */
+    private boolean mayRewriteVirtualColumn() {
+        return (!isKnown || altersDefinition || isIndexStatement || needsRebuild)
+                && renameKeys(traits.expressions()).values().stream()
+                        .anyMatch(expression -> expression.contains(GenerationExpression.ESCAPE_MARKER)
+                                && !expression.endsWith(ColumnDeclaration.STORED_MARKER));
     }
 
     private boolean mayCopyTable(boolean hasOldAlterTable) {

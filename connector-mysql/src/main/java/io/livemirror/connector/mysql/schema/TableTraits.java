@@ -15,6 +15,7 @@ import java.util.function.BiFunction;
  * @param expressions by generated column; see {@link ColumnDeclaration#expression}
  * @param hasFullTextIndex whether it has ever had one
  * @param hasFunctionalIndex whether it has ever had an index on an expression, which is a hidden virtual column
+ * @param notNullColumnName the AUTO_INCREMENT column if it is known to be NOT NULL, or an empty text. Debezium ignores that the attribute implies it.
  */
 public record TableTraits(
         boolean isKnown,
@@ -22,12 +23,13 @@ public record TableTraits(
         Map<String, String> collationNames,
         Map<String, String> expressions,
         boolean hasFullTextIndex,
-        boolean hasFunctionalIndex) {
+        boolean hasFunctionalIndex,
+        String notNullColumnName) {
     /** Stands for the default of the database when the table was created. */
     private static final String INHERITED_COLLATION = "";
 
     public static final TableTraits UNKNOWN =
-            new TableTraits(false, INHERITED_COLLATION, Map.of(), Map.of(), true, true);
+            new TableTraits(false, INHERITED_COLLATION, Map.of(), Map.of(), true, true, "");
 
     /**
      * Returns {@link #UNKNOWN} unless {@code sql} is a CREATE TABLE. {@code templateFinder} receives the database and the name of the table after LIKE, and an empty text for a
@@ -48,7 +50,7 @@ public record TableTraits(
                         : templateFinder.apply("", name);
             }
             String collationName = parseCollationName(tokens, INHERITED_COLLATION);
-            TableTraits traits = new TableTraits(true, collationName, Map.of(), Map.of(), false, false);
+            TableTraits traits = new TableTraits(true, collationName, Map.of(), Map.of(), false, false, "");
             for (SqlTokens element : elements.splitAtCommas()) {
                 traits = TableAlteration.INDEX_KEYWORDS.contains(element.peekKeyword())
                         ? traits.withIndex(element)
@@ -100,6 +102,12 @@ public record TableTraits(
                         .anyMatch(key -> key.peekKeyword().equals("("));
     }
 
+    /** A snapshot has the text of SHOW CREATE TABLE, in which AUTO_INCREMENT does not imply NOT NULL. */
+    public TableTraits withoutImpliedNotNull() {
+        return new TableTraits(
+                isKnown, collationName, collationNames, expressions, hasFullTextIndex, hasFunctionalIndex, "");
+    }
+
     TableTraits withIndex(SqlTokens definition) {
         return new TableTraits(
                 isKnown,
@@ -107,7 +115,8 @@ public record TableTraits(
                 collationNames,
                 expressions,
                 hasFullTextIndex || definition.containsKeyword("FULLTEXT"),
-                hasFunctionalIndex || isFunctionalIndex(definition));
+                hasFunctionalIndex || isFunctionalIndex(definition),
+                notNullColumnName);
     }
 
     TableTraits withColumn(ColumnDeclaration column) {
@@ -120,6 +129,12 @@ public record TableTraits(
                         : null);
         nextExpressions.compute(column.name, (_, _) -> column.expression);
         return new TableTraits(
-                isKnown, collationName, nextCollationNames, nextExpressions, hasFullTextIndex, hasFunctionalIndex);
+                isKnown,
+                collationName,
+                nextCollationNames,
+                nextExpressions,
+                hasFullTextIndex,
+                hasFunctionalIndex,
+                column.isAutoIncrement && !column.isNullable ? column.name : notNullColumnName);
     }
 }

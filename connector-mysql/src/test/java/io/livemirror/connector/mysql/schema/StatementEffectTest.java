@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,14 @@ class StatementEffectTest {
             extra int GENERATED ALWAYS AS (hour(`paid_at`)) STORED | ALTER TABLE a ADD note text | false | false
             extra int GENERATED ALWAYS AS (hour(`paid_at`)) STORED | CREATE INDEX i ON a (extra) | false | false
             extra int AS (length(concat(name, '\\n'))) STORED | ALTER TABLE a ADD CHECK (id > 0) | true | true
+            extra int AS (length(concat(name, '\\n'))) STORED | ALTER TABLE a ADD note text | false | false
+            extra int AS (length(concat(name, '\\n'))) | ALTER TABLE a ADD note text, ALGORITHM = INSTANT | true | true
+            extra int AS (length(concat(name, '\\n'))) | CREATE INDEX i ON a (amount) ALGORITHM = INPLACE | true | true
+            extra int AS (length(concat(name, '\\n'))) | ALTER TABLE a RENAME COLUMN extra TO other | true | true
+            extra int AS (length(concat(name, '\\n'))) | ALTER TABLE a DISABLE KEYS | false | false
+            extra int AS (length(concat(name, '\\n'))) | ALTER TABLE a DROP extra | false | false
+            extra int AS (length(concat(name, '\\d'))) | ALTER TABLE a ADD note text | true | true
+            extra int AS (length(concat(name, '\\''))) | ALTER TABLE a ADD note text | false | false
             extra int AS (length(concat(name, 'n'))) STORED | ALTER TABLE a ADD CHECK (id > 0) | false | true
             extra int AS (if(paid_at IS NULL, 1, NULL)) STORED | ALTER TABLE a ADD CHECK (id > 0) | false | true
             """)
@@ -107,6 +116,35 @@ class StatementEffectTest {
                 .isEqualTo(changesInBerlin);
     }
 
+    /** Debezium reports each of these columns as optional. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            n int AUTO_INCREMENT | COMMENT 'x' | false
+            n int NULL AUTO_INCREMENT | COMMENT 'x' | false
+            n int AUTO_INCREMENT NULL | COMMENT 'x' | true
+            m int AUTO_INCREMENT | RENAME COLUMN m TO N | false
+            n int AUTO_INCREMENT NULL | MODIFY n int AUTO_INCREMENT | false
+            n int AUTO_INCREMENT | MODIFY n int AUTO_INCREMENT NULL | true
+            """)
+    void onlyNullableAutoIncrementColumnIsRenumbered(String declaration, String previousClause, boolean isChanged) {
+        DeclaredTable table = createAutoIncrementTable(
+                declaration.substring(0, 1),
+                TableTraits.parseCreation(
+                        "CREATE TABLE a (id int PRIMARY KEY, %s, KEY (%s))"
+                                .formatted(declaration, declaration.charAt(0)),
+                        (_, _) -> TableTraits.UNKNOWN));
+        TableTraits traits = Objects.requireNonNull(computeEffect(table, true, "ALTER TABLE a " + previousClause)
+                .traitsByName()
+                .get("a"));
+        assertThat(computeEffect(
+                                createAutoIncrementTable("n", traits),
+                                true,
+                                "ALTER TABLE a MODIFY n bigint AUTO_INCREMENT")
+                        .changedNames()
+                        .contains("a"))
+                .isEqualTo(isChanged);
+    }
+
     @Test
     void expressionsFollowRenamesOfColumnsAndTables() {
         DeclaredTable table = createPaymentTable("extra int AS (amount / 3) STORED");
@@ -128,6 +166,16 @@ class StatementEffectTest {
                 .isTrue();
         assertThat(StatementEffect.declaresCascade("ALTER TABLE a COMMENT 'ON DELETE CASCADE'"))
                 .isFalse();
+    }
+
+    private static DeclaredTable createAutoIncrementTable(String columnName, TableTraits traits) {
+        return new DeclaredTable(
+                List.of(
+                        new DeclaredTable.Column("id", "INT", null, false, false),
+                        new DeclaredTable.Column(columnName, "INT", null, true, true)),
+                List.of("id"),
+                "utf8mb4",
+                traits);
     }
 
     private static DeclaredTable createPaymentTable(String elements) {
