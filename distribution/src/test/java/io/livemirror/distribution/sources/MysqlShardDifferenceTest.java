@@ -79,6 +79,13 @@ class MysqlShardDifferenceTest extends SourceTestBase {
     }
 
     @Test
+    void finishedShardHasADefaultWithABackslash() throws Exception {
+        finishWest();
+        east.execute("ALTER TABLE item ADD class_name varchar(20) NOT NULL DEFAULT 'App\\\\User'");
+        waitForRows("SELECT class_name, count(*) FROM item GROUP BY 1", "App\\User|2");
+    }
+
+    @Test
     void datetimeFailsBesideATimestamp() throws Exception {
         String migration = "SET time_zone = '+09:00'; ALTER TABLE item MODIFY paid_at timestamp NULL";
         east.execute(migration);

@@ -156,7 +156,7 @@ public final class SchemaReader {
         boolean isExact = switch (type.kind()) {
             case INTEGER, DECIMAL, DOUBLE, YEAR, DATE, DATETIME -> true;
             // It prints a question mark for a character outside the Basic Multilingual Plane.
-            case CHAR, VARCHAR, ENUM, SET -> !text.contains("?") && !text.contains("\\");
+            case CHAR, VARCHAR, ENUM, SET -> !text.contains("?");
             default -> false;
         };
         try {
