@@ -25,7 +25,7 @@ None has a script. "Read" means that the case comes from reading the code, and "
 | Kafka | After a read rotation of MySQL tables with a new one, the former archive fails until a second snapshot, if the tables differ in readers or excluded columns. | Seen |
 | Kafka | A session that finds no snapshot to load, right after an interrupted load, drops a column that this load had renamed. | Read |
 | Kafka | One of four statements stopped Debezium: an `ALTER TABLE` under `ANSI_QUOTES`, `/*!80400MODIFY`, `/*!080400 ...`, or `/*!80400 DROP TABLE t */` with a new `CREATE TABLE t`. | Seen |
-| Tests | `TestPostgres`, `TestMysql` and `TestKafka` keep their port ranges until their JVM ends. `ResourceGroupTest.preemptedQueryDoesNotRepeatASignal` needs a preemption within 2 s. | Read |
+| Tests | `ResourceGroupTest.preemptedQueryDoesNotRepeatASignal` needs a preemption within 2 s. | Read |
 | Rights | After a lost log, MySQL's `CREATE_TIME` hides a rebuild within the same second. | Read |
 | Clients | An HTTP client that kept pipelining during a long query got a connection reset in a response of 3 MB. | Seen |
 | Queries | A recursive `WITH` below a `LIMIT`, and the condition of an unneeded `LEFT JOIN`, run side effects that PostgreSQL does not. | Seen |
