@@ -19,7 +19,7 @@ The source now sees the gap [before the first transaction after it](kafka63-abse
 | A count of renames in the heartbeat | The performance schema's statement counters restart with the server, and do not name the tables. |
 | InnoDB's table ids in the heartbeat | It would read the whole dictionary every 10 ms, with the privilege `PROCESS`. |
 
-**Cost.** Two queries on each such table before a load. A second snapshot if all sampled rows of both tables have changed.
+**Cost.** Two queries on each such table before a load. A second snapshot if [all sampled rows](kafka80-sample-in-another-order.md) of both tables have changed.
 
 **Left.** An exchange in MySQL is still missed if both tables have failed before, so that the mirror has no rows, or if they have equal row counts and differ only beyond the sample. `kafka/exchanged_tables_keep_grants.py --case mysql_unsampled` shows the latter.
 

@@ -89,6 +89,20 @@ def check_mysql_unsampled(case: Case) -> Outcome:
     return change_mysql_tables(case, {"unsampled": (setup, [SWAP_SQL], "")}, {})
 
 
+def check_mysql_unordered(case: Case) -> Outcome:
+    """KAFKA80: a snapshot's first rows are not the mirror's, because MySQL reads another order or they were archived."""
+    insert_sql = "INSERT INTO @ VALUES " + ", ".join(f"({index}, 'public {9999 - index}')" for index in range(2500))
+    rows = [insert_sql, "INSERT INTO @_draft SELECT @_id, concat('draft ', terms) FROM @", "INSERT INTO @_draft VALUES (3000, 'confidential')"]
+    descending = [f"ALTER TABLE {name} DROP PRIMARY KEY, ADD PRIMARY KEY (@_id DESC)" for name in ("@", "@_draft")]
+    indexed = [f"ALTER TABLE {name} MODIFY terms varchar(30), ADD INDEX (terms)" for name in ("@", "@_draft")]
+    superset = [insert_sql, "INSERT INTO @_draft TABLE @", "INSERT INTO @_draft VALUES (3000, 'confidential')"]
+    archive_sql = ["INSERT INTO @_draft SELECT * FROM @ WHERE @_id < 1200", "DELETE FROM @ WHERE @_id < 1200"]
+    return change_mysql_tables(
+        case, {"reversed": (descending + rows, [SWAP_SQL], ""),
+               "subset": (descending + superset, [SWAP_SQL, "DELETE FROM @ WHERE @_id < 5", "DELETE FROM @_draft WHERE @_id < 5"], "")},
+        {"descending": (descending + rows, [], ""), "indexed": (indexed + rows, [], ""), "archived": ([insert_sql], archive_sql, "")})
+
+
 def check_postgres(case: Case) -> Outcome:
     case.create_postgres(*(sql.replace("@", "rotated") for sql in (
         "CREATE TABLE @ (@_id int PRIMARY KEY, terms text)", "CREATE TABLE @_draft (LIKE @ INCLUDING ALL)", "CREATE TABLE @_former (LIKE @ INCLUDING ALL)",
@@ -101,5 +115,5 @@ def check_postgres(case: Case) -> Outcome:
     return check_grantees(case, ["rotated"], [])
 
 
-run_cases("exchanged_tables_keep_grants", [check_mysql, check_mysql_unsampled, check_postgres], accepts_refusal=False,
+run_cases("exchanged_tables_keep_grants", [check_mysql, check_mysql_unsampled, check_mysql_unordered, check_postgres], accepts_refusal=False,
           worker_settings={"offset.flush.interval.ms": 1000})

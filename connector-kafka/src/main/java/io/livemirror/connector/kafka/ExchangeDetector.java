@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -72,6 +73,12 @@ final class ExchangeDetector {
     private final Map<String, RowSample> mirrorSamples = new HashMap<>();
 
     private final Map<String, RowSample> snapshotSamples = new HashMap<>();
+
+    /** By {@link Candidate#id}, the sampled columns of a loaded table. */
+    private final Map<String, List<Integer>> columnIdsById = new HashMap<>();
+
+    /** By {@link Candidate#id}, the rows of all {@link #snapshotSamples} that a mirrored table has. Empty if its scan has failed. */
+    private final Map<String, Optional<RowSample>> searchResults = new HashMap<>();
 
     /** {@code mappings} are those from before the snapshot {@code scan}. */
     ExchangeDetector(
@@ -143,6 +150,7 @@ final class ExchangeDetector {
             for (Candidate member : loaded) {
                 List<Integer> columnIds =
                         typesByName.keySet().stream().map(member::findColumnId).toList();
+                columnIdsById.put(member.id, columnIds);
                 mirrorSamples.compute(member.id, (_, _) -> sampler.sampleMirror(member.schema, columnIds));
             }
         });
@@ -164,7 +172,9 @@ final class ExchangeDetector {
                         .filter(other -> candidate.exposesRowsOf(other)
                                 && (hasSamples(candidate) || hasSamples(other))
                                 && !keepsRows(candidate, other)
-                                && !keepsRows(other, candidate))
+                                && !keepsRows(other, candidate)
+                                && !keepsUnsampledRows(candidate, other)
+                                && !keepsUnsampledRows(other, candidate))
                         .findFirst()
                         .ifPresent(other -> addRename(candidate, other));
             }
@@ -178,6 +188,35 @@ final class ExchangeDetector {
     /** Returns whether the snapshot of {@code candidate} resembles its mirrored rows, and no less than those of {@code other}. */
     private boolean keepsRows(Candidate candidate, Candidate other) {
         return computeSimilarity(candidate, candidate) >= Math.max(1, computeSimilarity(candidate, other));
+    }
+
+    /**
+     * The first rows have nothing in common if they were deleted, or if MySQL has read another index or order. Returns whether the
+     * snapshot's sample of {@code candidate} then resembles its whole mirrored table more than that of {@code other}.
+     */
+    private boolean keepsUnsampledRows(Candidate candidate, Candidate other) {
+        if (!hasSamples(candidate) || computeSimilarity(candidate, other) > 0) {
+            return false;
+        }
+        RowSample sample = Objects.requireNonNull(snapshotSamples.get(candidate.id));
+        long similarity = searchMirror(candidate).map(sample::computeSimilarity).orElse(0L);
+        return similarity > 0
+                && (!mirrorSamples.containsKey(other.id)
+                        || searchMirror(other)
+                                .filter(found -> sample.computeSimilarity(found) < similarity)
+                                .isPresent());
+    }
+
+    private Optional<RowSample> searchMirror(Candidate candidate) {
+        return searchResults.computeIfAbsent(
+                candidate.id,
+                id -> Optional.ofNullable(sampler.searchMirror(
+                        candidate.schema,
+                        Objects.requireNonNull(columnIdsById.get(id)),
+                        snapshotSamples.values().stream()
+                                .flatMapToLong(RowSample::streamHashes)
+                                .sorted()
+                                .toArray())));
     }
 
     private long computeSimilarity(Candidate snapshotTable, Candidate mirroredTable) {

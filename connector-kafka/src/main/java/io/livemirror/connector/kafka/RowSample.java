@@ -3,7 +3,7 @@ package io.livemirror.connector.kafka;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
-/** The hashes of a table's first rows, and its number of rows. */
+/** The hashes of some rows of a table, and its number of rows. */
 final class RowSample {
     private final long[] sortedHashes;
     private final long rowCount;
@@ -11,6 +11,10 @@ final class RowSample {
     RowSample(LongStream hashes, long rowCount) {
         sortedHashes = hashes.sorted().toArray();
         this.rowCount = rowCount;
+    }
+
+    LongStream streamHashes() {
+        return Arrays.stream(sortedHashes);
     }
 
     /** Returns 0 if the tables have no sampled row in common, unless both are empty. An equal row count only breaks a tie. */

@@ -18,10 +18,12 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads comparable {@link RowSample}s from the mirrored tables and from a snapshot of MySQL, whose rows are in the order of their keys. */
+/** Reads comparable {@link RowSample}s from the mirrored tables and from a snapshot of MySQL, whose rows are usually in the order of their keys. */
 final class RowSampler {
     private static final Logger LOGGER = LoggerFactory.getLogger(RowSampler.class);
     private static final Duration FETCH_TIMEOUT = Duration.ofMillis(20);
@@ -83,6 +85,36 @@ final class RowSampler {
             return null;
         }
         return new RowSample(hashes.build(), rowCount[0]);
+    }
+
+    /** Scans the source's rows of {@code table} for {@code sortedHashes}, and returns those that it has, or null if it cannot be read. */
+    @Nullable
+    RowSample searchMirror(TableSchema table, List<Integer> columnIds, long[] sortedHashes) {
+        Set<Long> foundHashes = new HashSet<>();
+        long[] rowCount = new long[1];
+        try {
+            context.mirror()
+                    .readRows(
+                            table,
+                            context.sourceName(),
+                            formatColumnNames(columnIds),
+                            "",
+                            SnapshotOptions.NO_MIN_TIMESTAMP,
+                            (types, batch) -> {
+                                scope.requireActive();
+                                rowCount[0] += batch.rowCount();
+                                for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                                    long hash = hashRow(types, batch.columns(), rowIndex);
+                                    if (Arrays.binarySearch(sortedHashes, hash) >= 0) {
+                                        foundHashes.add(hash);
+                                    }
+                                }
+                            });
+        } catch (LivemirrorException exception) {
+            LOGGER.warn("Table {} cannot be searched: SQLSTATE {}", table.formatName(), exception.getSqlState());
+            return null;
+        }
+        return new RowSample(foundHashes.stream().mapToLong(Long::longValue), rowCount[0]);
     }
 
     /**
