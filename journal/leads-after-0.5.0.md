@@ -36,6 +36,7 @@ None has a script. "Read" means that the case comes from reading the code, and "
 | Sources | `CREATE SOURCE` refuses a column `_source` without naming its table. 46 cascades on MySQL 9.6 counted one anomaly, with equal rows. | Seen |
 | Sources | For a direct PostgreSQL source, `FollowedTables.getSourceTablesByOid` can return the unpublished mapping of a renamed table's former name, as in [KAFKA76](bugs/kafka76-former-name-replaces-table.md). Its callers then compare with an outdated definition. | Read |
 | Kafka | After an unread rename of a MySQL table to the name of an unpublished mirrored table, with a new table under its own name, the snapshot matches both by name. | Read |
+| Kafka | Two similar MySQL tables with different readers need a second snapshot if neither keeps a sampled row, as for counters or emptied queues. Three can fail in turns, because a failed table has no rows to compare. | Seen, read |
 | Sources | MySQL may reuse a generation expression that it parsed under `NO_BACKSLASH_ESCAPES` for a later in-place `ALTER`. A prepared `ALTER` with a string that ends in a backslash can have other tokens under the logged mode. | Read |
 | Clients | After an invalid `begin` line, `ingest` adds its closing heartbeat even if the rejected transaction has the same timestamp. | Read |
 | Storage | With a checkpoint each second, a replica logged one as missing although nothing was damaged. A lagging replica may read a superseded manifest in `CheckpointCoordinator.finishRead`. | Seen, read |

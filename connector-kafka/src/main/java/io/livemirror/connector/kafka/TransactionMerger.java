@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionMerger {
     private static final Duration FETCH_TIMEOUT = Duration.ofMillis(20);
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(2);
+    private static final long BACKLOG_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STALL_DISCOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long LOAD_STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -274,6 +275,10 @@ final class TransactionMerger {
     }
 
     private TopicRecord readEnd() throws IOException {
+        // In a backlog, each fetch can lie inside a transaction.
+        if (unsentMicros != 0 && System.nanoTime() - heartbeatNanos > BACKLOG_HEARTBEAT_NANOS) {
+            publishTransactions();
+        }
         while (true) {
             TopicRecord head = queues.getTransactionQueue().peekRecord();
             if (head == null) {
@@ -572,6 +577,18 @@ final class TransactionMerger {
         }
     }
 
+    /** Makes the applied transactions visible. No transaction may have open changes. */
+    private void publishTransactions() throws IOException {
+        topicTables.followCatalog();
+        commitTransaction();
+        long nowNanos = System.nanoTime();
+        if (unsentMicros != 0 && nowNanos - heartbeatNanos >= HEARTBEAT_INTERVAL.toNanos()) {
+            tables.sendHeartbeat(unsentMicros);
+            unsentMicros = 0;
+            heartbeatNanos = nowNanos;
+        }
+    }
+
     private void commitTransaction() throws IOException {
         if (!topicTables.isLoading()
                 && (isCheckpointDue
@@ -608,13 +625,7 @@ final class TransactionMerger {
             throw Remedies.createError(stallMessage.get());
         }
         if (!hasOpenChanges) {
-            topicTables.followCatalog();
-            commitTransaction();
-            if (unsentMicros != 0 && nowNanos - heartbeatNanos >= HEARTBEAT_INTERVAL.toNanos()) {
-                tables.sendHeartbeat(unsentMicros);
-                unsentMicros = 0;
-                heartbeatNanos = nowNanos;
-            }
+            publishTransactions();
         }
         if (snapshots.pollSnapshot() != null) {
             throw new RestartException();
