@@ -98,6 +98,19 @@ Its medians of p99 lag and CPU time, 40 ms and 10.6 s, compare with 38 ms and 11
 | 4573d122 | yes | 22.3 / 37.6 | 14 | 10.5 | 2 |
 | 0c09a671 | yes | 19.9 / 39.8 | 18 | 10.8 | 1 |
 
+## The same after the fixes of empty disks and saved positions
+
+The default benchmark at 1.8 million changes a second. No run had an error or a wrong answer. It has no database or Kafka source, so it does not measure their fixes.
+
+| Build | Passed | Lag p50 / p99, ms | Refusals | Dashboard p50 / p99, ms | Analyst p50 / p99, ms | CPU s per million changes | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4573d122 | yes | 17.7 / 26.7 | 0 | 12 / 38 | 67 / 428 | 5.71 | 8 |
+| 749de054 | yes | 17.0 / 25.0 | 0 | 11 / 30 | 59 / 418 | 5.37 | 19 |
+| 4573d122 | yes | 18.0 / 26.5 | 1 | 11 / 26 | 53 / 389 | 5.24 | 5 |
+| 749de054 | yes | 16.3 / 23.6 | 0 | 10 / 28 | 58 / 422 | 5.34 | 2 |
+| 4573d122 | no | 17.6 / 463 | 696 | 11 / refused | 66 / 7,073 | 5.58 | 291 |
+| 749de054 | yes | 17.8 / 26.3 | 0 | 11 / 28 | 59 / 433 | 5.22 | 2 |
+
 ## A node's restart under load
 
 `bench --scenario restart --rate 1800000 --duration 100s --memory 16g` kills one of three nodes and starts it again. In 9af851fe, restores run at a higher priority.

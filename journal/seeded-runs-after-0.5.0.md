@@ -30,3 +30,9 @@ These shared a machine with other clusters, at a load average of 70 to 190 on 32
 | The demo from a fresh clone, and the tutorial from the archive | 938153ac | Passed |
 | All JUnit tests | 1fe96ee1 | One failed, with a wrong answer: [SOURCE50](bugs/source50-new-session-fills-dropped-column.md). |
 | `bin/test`, with the earlier releases | 0c09a671 | All JUnit tests and 48 scripts passed. **Two failed.** R5's own last `DROP TABLE` overlapped its final comparison, which now waits for it. KAFKA47's script met KAFKA46's failure, as did KAFKA46's own. |
+| `bin/test` | c43ea589 | 47 scripts passed, and three were skipped. **One JUnit test failed:** [`KafkaRestartTest`](bugs/kafka-restart-test-assumes-wal-layout.md). |
+| 45 scripts: groups F and G, and nine of H; two at a time on four busy cores | 1e54482d | 44 passed. **G11 failed** before its fault: a spilling query exceeded 20 s, and later took 6 s. The cause is unknown. |
+| `kafka/random_mysql_ddl_history.py`, seeds 9105, 9107, 9301 to 9308 and 80417 | c43ea589 to ed80839d | 9306 found [KAFKA76](bugs/kafka76-former-name-replaces-table.md), and passes with its fix. The other ten passed. |
+| `operator/upgrade_with_all_source_kinds.py --secure --s3` | c43ea589 | Passed, with both restores, and without a timeout. Without those options, it also passed on ddf3e72b and ba62072e. |
+| `storage/replayed_query_history.py`, seeds 2 to 4 | c43ea589 | 4,704 answers equal PostgreSQL's, through 54 faults. Seed 4 first failed because a node that starts during an outage of S3 exits; the script now restarts such a node. |
+| The scripts of 18 open bugs, with random pauses, two or three at a time on four cores | c43ea589 | QUERY32, H243, H380 and HANG15 each missed a deadline of their set-up once. CPU starvation is likely, but was measured only for HANG15. |
