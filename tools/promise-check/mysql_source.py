@@ -11,13 +11,14 @@ from sql_connection import CONNECTION_LOST, Reply, SqlConnection
 
 # The faults keep the page cache, so InnoDB needs no fsync. With a lower sync-binlog or innodb-flush-log-at-trx-commit,
 # each restart would reload all tables, instead of continuing at the saved position.
-SERVER_OPTIONS = """--socket=mysql.sock --mysqlx=OFF --skip-name-resolve --performance-schema=OFF --gtid-mode=ON
+SERVER_OPTIONS = """--socket=mysql.sock --mysqlx=OFF --skip-name-resolve --performance-schema=ON --gtid-mode=ON
 --enforce-gtid-consistency=ON --binlog-row-metadata=FULL --character-set-server=utf8mb4
 --sync-binlog=1 --innodb-flush-log-at-trx-commit=1 --innodb-flush-method=nosync --innodb-doublewrite=OFF
 --innodb-use-native-aio=OFF --collation-server=utf8mb4_0900_bin --default-time-zone=+00:00""".split()
 INITIAL_SQL = """CREATE DATABASE shop;
 CREATE USER writer;
 GRANT ALL ON shop.* TO writer;
+GRANT SELECT ON performance_schema.* TO writer;
 CREATE USER mirror IDENTIFIED BY 'secret';
 GRANT SELECT, RELOAD, SHOW DATABASES, REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO mirror;
 """
