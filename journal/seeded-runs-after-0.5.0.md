@@ -36,3 +36,20 @@ These shared a machine with other clusters, at a load average of 70 to 190 on 32
 | `operator/upgrade_with_all_source_kinds.py --secure --s3` | c43ea589 | Passed, with both restores, and without a timeout. Without those options, it also passed on ddf3e72b and ba62072e. |
 | `storage/replayed_query_history.py`, seeds 2 to 4 | c43ea589 | 4,704 answers equal PostgreSQL's, through 54 faults. Seed 4 first failed because a node that starts during an outage of S3 exits; the script now restarts such a node. |
 | The scripts of 18 open bugs, with random pauses, two or three at a time on four cores | c43ea589 | QUERY32, H243, H380 and HANG15 each missed a deadline of their set-up once. CPU starvation is likely, but was measured only for HANG15. |
+| `.ci/run` | 61527003 | All 4,051 JUnit tests passed. 54 scripts passed or failed as listed, and H133 was skipped. It took 29 minutes. |
+
+## The promise check on 61527003
+
+Each run had 32 cores to itself, with kills, pauses, cut-offs, empty and old disks, and a slow disk. None had a wrong, lost, repeated or stale answer, and the checker detected every mutation.
+The last three also had TLS, S3, scan workers, indexes, writable tables and named snapshots.
+
+| Seed | Sources beside pushed ones | Faults | Changes/s | Answers | Healthy lag p99, ms | Lag p99 with a slow disk, ms | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 60101 | None | 8 | 1,807,861 | 29,445 | 22 | 23 | None |
+| 60203 | PostgreSQL, also through Kafka | 14 | 2,985 | 30,058 | 84; 18 without Kafka | 1,170 | `check_healthy_lag`, `check_slow_disk` |
+| 60204 | PostgreSQL and MySQL | 13 | 2,966 | 27,185 | 18 | 120 | `check_slow_disk` |
+| 60205 | Both, also through Kafka | 12 | 2,963 | 28,780 | 85; 17 without Kafka | 1,262 | `check_healthy_lag`, `check_slow_disk` |
+
+In 60203 and 60204, a source's leader left the slow node and its connector reconnected; 60205 was not examined. Both runs with Kafka had four `partial` named snapshots after `alter_table`,
+probably because a Kafka source leaves out an added column until a record has it. That was not verified.
+Seed 60202 failed in its set-up, because the recorder's MySQL lacked the performance schema that the heartbeat reads. 60205 ran with that correction.
