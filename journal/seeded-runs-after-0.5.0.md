@@ -53,3 +53,11 @@ The last three also had TLS, S3, scan workers, indexes, writable tables and name
 In 60203 and 60204, a source's leader left the slow node and its connector reconnected; 60205 was not examined. Both runs with Kafka had four `partial` named snapshots after `alter_table`,
 probably because a Kafka source leaves out an added column until a record has it. That was not verified.
 Seed 60202 failed in its set-up, because the recorder's MySQL lacked the performance schema that the heartbeat reads. 60205 ran with that correction.
+
+## Scripts on 405108bb
+
+G11, the groups L, M and N, and most of H ran nine at a time on 32 cores: 127 passed or failed as listed, and L1 was skipped. H33, H380 and H193's dropped table failed on their open cases. **Three others failed:**
+
+- [H126](bugs/h126-two-balancers.md) is a regression.
+- M10's load never began. Its script writes MySQL's records itself, without the heartbeat table that KAFKA63's fix requires, which is the likely cause. It passes on c43ea589, and has not been corrected.
+- H193's `write_before_drop` had the value of the first of its two updates. It then passed four of four runs, and three of four on c43ea589. The second update may have been unsaved, which `FINISH FORCE` may lose; that was not confirmed.

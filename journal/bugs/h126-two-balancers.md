@@ -10,3 +10,6 @@ With only the link between nodes 1 and 4 cut, each declared the other lost, and 
 reaching a majority, then by the lower id. Having nodes answer only their lowest balancer was rejected, because the other would then count them as lost.
 
 **Test.** `BalancerTakeoverTest.nodeThatIsCutFromTheBalancerPlansNothing`. **Cost.** Two balancers that both lack a majority move nothing.
+
+**Open again.** The script failed twice on 405108bb, with 40 versions in 20 s, and passed once each on 0.5.0 and c43ea589. The cause is unknown, and no fix was tried.
+[SAVE81's fix](save81-empty-disks-elect-a-stale-log.md) is the only change of replication between them, so it is the suspect. It stays, because SAVE81 lost data.
