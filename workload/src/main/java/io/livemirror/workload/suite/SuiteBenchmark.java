@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -96,7 +97,7 @@ public record SuiteBenchmark(SuiteData data, List<SuiteQuery> queries, int runCo
         for (int pass = 0; pass < WARM_UP_PASS_COUNT + runCount; pass++) {
             answers.clear();
             for (int index = 0; index < queries.size(); index++) {
-                String sql = dialect.apply(queries.get(index));
+                String sql = createNewText(dialect.apply(queries.get(index)));
                 long startNanos = System.nanoTime();
                 answers.add(ResultReader.queryRows(connection, sql));
                 milliseconds[index][pass] = (System.nanoTime() - startNanos) / 1e6;
@@ -116,6 +117,11 @@ public record SuiteBenchmark(SuiteData data, List<SuiteQuery> queries, int runCo
                         milliseconds[index][0],
                         answers.get(index)))
                 .toList();
+    }
+
+    /** Adds a unique comment inside {@code sql}, so that its time includes planning, as an analyst's query does. */
+    private static String createNewText(String sql) {
+        return sql.replaceFirst("(?i)\\bselect\\b", "$0 /* " + UUID.randomUUID() + " */");
     }
 
     /** Compares rows in the order of their first column's text, because some queries' sort keys have ties. */
