@@ -54,7 +54,8 @@ public final class Benchmark {
         this.progress = progress;
     }
 
-    public Report runBenchmark() throws IOException, SQLException, InterruptedException {
+    /** A run that {@code defersCheck} never passes, because its answers are unchecked. */
+    public Report runBenchmark(boolean defersCheck) throws IOException, SQLException, InterruptedException {
         report.putFigure("scenario", settings.scenario().toString());
         boolean evictsPageCache = settings.evictsPageCache() && cluster != null;
         report.putFigure("evicts_page_cache", evictsPageCache);
@@ -67,6 +68,11 @@ public final class Benchmark {
         }
         if (settings.historyFile() != null) {
             history.writeFile(settings.historyFile());
+        }
+        if (defersCheck) {
+            report.requireCondition(
+                    false, "the answers are unchecked; run `livemirror verify --check` on the --history file");
+            return report;
         }
         if (cluster != null) {
             // The oracle gets the nodes' processors and memory.

@@ -116,6 +116,11 @@ public final class BenchCommand extends MeasurementCommand {
     @Nullable
     Path historyFile;
 
+    @Option(
+            names = "--defer-check",
+            description = "Leaves the answers in --history to `verify --check`. The report lists that as a failure.")
+    boolean defersCheck;
+
     @Mixin
     WorkloadOptions workloadOptions = new WorkloadOptions(1_800_000, 200_000_000);
 
@@ -127,6 +132,7 @@ public final class BenchCommand extends MeasurementCommand {
         WorkloadOptions.checkOption(
                 analystRate >= 0.001 && analystRate <= 1000,
                 "--analyst-rate is " + analystRate + ", expected 0.001 to 1000");
+        WorkloadOptions.checkOption(!defersCheck || historyFile != null, "--defer-check needs --history");
         WorkloadOptions.checkOption(durations.duration.toSeconds() >= 5, "--duration must be at least 5s");
         WorkloadOptions.checkOption(
                 clientCount == null || clientCount > 0, "--clients is " + clientCount + ", expected a positive value");
@@ -171,7 +177,7 @@ public final class BenchCommand extends MeasurementCommand {
         }
         BenchmarkSettings settings = createSettings(workload, existingCluster == null);
         if (existingCluster != null) {
-            return new Benchmark(settings, existingCluster, null, System.out).runBenchmark();
+            return new Benchmark(settings, existingCluster, null, System.out).runBenchmark(defersCheck);
         }
         LocalClusterOptions defaults = clusterOptions.createOptions(getMaxDefaultGibibytes());
         int localNodeCount = Objects.requireNonNullElse(nodeCount, isLarge() ? 1 : defaults.nodeCount());
@@ -179,7 +185,7 @@ public final class BenchCommand extends MeasurementCommand {
                 new LocalClusterOptions(localNodeCount, defaults.basePort(), defaults.memory())
                         .withScanWorkerCount(scanWorkerCount),
                 true)) {
-            return new Benchmark(settings, cluster.getEndpoints(), cluster, System.out).runBenchmark();
+            return new Benchmark(settings, cluster.getEndpoints(), cluster, System.out).runBenchmark(defersCheck);
         }
     }
 
