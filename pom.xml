@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.livemirror</groupId>
   <artifactId>livemirror</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Livemirror</name>
   <description>Columnar copies of sharded operational databases, within 50 ms of every commit</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.livemirror</groupId>
     <artifactId>livemirror</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>livemirror-connector-mysql</artifactId>
   <description>Binary log replication from MySQL sources</description>

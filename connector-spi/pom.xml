@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.livemirror</groupId>
     <artifactId>livemirror</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>livemirror-connector-spi</artifactId>
   <description>The interface between a node and its source connectors</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.livemirror</groupId>
     <artifactId>livemirror</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>livemirror-session</artifactId>
   <description>SQL sessions, transactions and portals</description>

@@ -37,7 +37,9 @@ public final class CatalogStore {
     public static final String OWNER_PREFIX = "owner/";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStore.class);
-    private static final int FORMAT_VERSION = 6;
+    private static final int FORMAT_VERSION = 7;
+    /** Catalogs that release 0.6.0 may have to read keep this version. It refuses unknown fields, so later ones are omitted while empty. */
+    private static final int LEVEL_4_FORMAT_VERSION = 6;
     /** Catalogs that release 0.5.0 may have to read keep this version. */
     private static final int LEVEL_3_FORMAT_VERSION = 5;
     /** Catalogs that release 0.4.0 may have to read keep this version. */
@@ -97,8 +99,11 @@ public final class CatalogStore {
     }
 
     private static int selectFormatVersion(FeatureLevels features) {
-        if (features.hasLevel4()) {
+        if (features.hasLevel5()) {
             return FORMAT_VERSION;
+        }
+        if (features.hasLevel4()) {
+            return LEVEL_4_FORMAT_VERSION;
         }
         if (features.hasLevel3()) {
             return LEVEL_3_FORMAT_VERSION;

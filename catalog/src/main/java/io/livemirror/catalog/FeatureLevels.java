@@ -34,6 +34,11 @@ public record FeatureLevels(int clusterLevel, SortedMap<Integer, Integer> highes
         return clusterLevel >= 4;
     }
 
+    /** Returns whether every node understands the formats and messages that release 0.7.0 added. */
+    public boolean hasLevel5() {
+        return clusterLevel >= 5;
+    }
+
     /** Returns whether each of {@code nodeIds} has registered a release that supports a higher level than the cluster's. */
     public boolean canRaiseLevel(Set<Integer> nodeIds) {
         return !nodeIds.isEmpty() && nodeIds.stream().allMatch(id -> highestLevels.getOrDefault(id, 0) > clusterLevel);

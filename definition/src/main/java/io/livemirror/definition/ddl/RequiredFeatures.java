@@ -9,6 +9,7 @@ import io.livemirror.definition.relation.CatalogLookup;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.sql.parser.Identifiers;
 import io.livemirror.sql.planner.PlannedQuery;
 import io.livemirror.sql.relation.Relation;
@@ -25,13 +26,11 @@ final class RequiredFeatures {
     /** The built-in relations and their columns that releases have added since level 1. */
     private static final Map<String, Integer> LEVELS_BY_BUILT_IN_NAME = createBuiltInLevels();
 
-    private static final int HIGHEST_REQUIRED_LEVEL = 4;
-
     private RequiredFeatures() {}
 
     /** Checks only what {@code after} adds to {@code before}, so that an earlier definition can still be removed. */
     static void checkChange(Catalog before, Catalog after, String commandTag) {
-        if (after.features().clusterLevel() >= HIGHEST_REQUIRED_LEVEL) {
+        if (after.features().clusterLevel() >= FeatureRange.SUPPORTED.highestLevel()) {
             return;
         }
         if (after.access() != null

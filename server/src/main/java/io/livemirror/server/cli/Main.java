@@ -18,7 +18,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "livemirror",
         description = "Keeps columnar copies of sharded databases within milliseconds of every commit.",
-        version = "livemirror 0.6.0",
+        version = "livemirror 0.7.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,
