@@ -53,7 +53,8 @@ public final class OrderRows extends RowDefinition {
         long identity = hashIdentity(state);
         long details = Hashing.mixBits(identity);
         long version = hashVersion(state);
-        long amounts = Hashing.mixBits(version);
+        long generation = hashGeneration(state);
+        long amounts = Hashing.mixBits(generation);
         long createdAt = computeCreatedAt(state, details);
         row[ORDER_ID.index()] = toId(getRowNumber(state));
         row[CUSTOMER_ID.index()] = 1 + Hashing.toUniform(identity >>> 32, CUSTOMER_COUNT);
@@ -66,7 +67,12 @@ public final class OrderRows extends RowDefinition {
                 ((identity >>> 20) & 3) != 0 ? Column.NULL : Hashing.toSkewed(details >>> 32, 2_000);
         row[CREATED_AT.index()] = createdAt;
         row[UPDATED_AT.index()] = computeUpdatedAt(state, createdAt, version >>> 32);
-        row[COLUMNS.size()] = choosePayload(version);
+        row[COLUMNS.size()] = choosePayload(generation);
+    }
+
+    @Override
+    boolean isInPartialUpdate(int columnIndex) {
+        return columnIndex == ORDER_ID.index() || columnIndex == STATUS.index() || columnIndex == UPDATED_AT.index();
     }
 
     @Override

@@ -72,6 +72,7 @@ public final class ParcelRows extends RowDefinition {
         long amounts = Hashing.mixBits(identity);
         long details = Hashing.mixBits(amounts);
         long version = hashVersion(state);
+        long generation = hashGeneration(state);
         long rowNumber = getRowNumber(state);
         long parcelId = toId(rowNumber);
         long createdAt = computeCreatedAt(state, details);
@@ -86,11 +87,19 @@ public final class ParcelRows extends RowDefinition {
         row[WEIGHT_KG.index()] = 1 + Hashing.toSkewed(amounts, MAX_WEIGHT_GRAMS);
         row[DECLARED_VALUE.index()] =
                 ((details >>> 32) & 3) == 0 ? Column.NULL : Hashing.toSkewed(amounts >>> 32, 200_000);
-        row[COURIER_ID.index()] = ((version >>> 26) & 1) == 0 ? Column.NULL : 1 + (version >>> 50);
+        row[COURIER_ID.index()] = ((generation >>> 26) & 1) == 0 ? Column.NULL : 1 + (generation >>> 50);
         row[IS_FRAGILE.index()] = ((details >>> 34) & 15) == 0 ? 1 : 0;
         row[CREATED_AT.index()] = createdAt;
         row[UPDATED_AT.index()] = computeUpdatedAt(state, createdAt, version >>> 27);
-        row[COLUMNS.size()] = choosePayload(version);
+        row[COLUMNS.size()] = choosePayload(generation);
+    }
+
+    @Override
+    boolean isInPartialUpdate(int columnIndex) {
+        return columnIndex == PARCEL_ID.index()
+                || columnIndex == STATUS.index()
+                || columnIndex == HUB_ID.index()
+                || columnIndex == UPDATED_AT.index();
     }
 
     @Override

@@ -32,6 +32,13 @@ public abstract sealed class RowDefinition
     /** The highest time units stand for the hour before the epoch, in which preloaded rows are replaced. */
     private static final long NEGATIVE_TIME_UNIT_COUNT = (60 * Timestamps.MICROS_PER_MINUTE) >> TIME_UNIT_SHIFT;
 
+    /** In the large workload, the lowest bits of the time count a row's complete updates. */
+    private static final long GENERATION_MASK = 7L << ROW_NUMBER_BITS;
+
+    /** A fifth of all updates are complete rows of {@code hub_load}, so 5 in 12 of the others are a third of all. */
+    private static final long PARTIAL_UPDATE_BOUND = (5L << Integer.SIZE) / 12;
+
+    private final boolean hasGenerations;
     private final long seed;
     private final int payloadLength;
     private final int sourceIndex;
@@ -43,6 +50,7 @@ public abstract sealed class RowDefinition
 
     RowDefinition(Workload workload, int sourceIndex, Table table) {
         this.seed = Hashing.mixBits(workload.getSourceSeed(sourceIndex) + table.ordinal() + 1);
+        this.hasGenerations = workload.kind() == WorkloadKind.LARGE;
         this.payloadLength = workload.payloadLength();
         this.sourceIndex = sourceIndex;
         this.sourceCount = workload.sourceCount();
@@ -82,9 +90,19 @@ public abstract sealed class RowDefinition
     /** Writes all columns of the row with {@code state} to {@code row}. */
     public abstract void computeRow(long state, long[] row);
 
-    /** Writes the values that the update to {@code state} carries to {@code row}. */
-    public void computeUpdate(long state, long[] row) {
+    /** Writes the values that the update from {@code oldState} to {@code state} carries to {@code row}. */
+    public void computeUpdate(long oldState, long state, long[] row) {
         computeRow(state, row);
+        if (hasGenerations && ((oldState ^ state) & GENERATION_MASK) == 0) {
+            for (int index = 0; index < row.length; index++) {
+                row[index] = isInPartialUpdate(index) ? row[index] : Column.OMITTED;
+            }
+        }
+    }
+
+    /** Returns whether a column is in the key, or derives from {@link #hashVersion} in the large workload. */
+    boolean isInPartialUpdate(int columnIndex) {
+        return true;
     }
 
     /** Returns the id of the hub whose {@code parcel_count} includes the row with {@code state}, or 0. */
@@ -97,7 +115,16 @@ public abstract sealed class RowDefinition
 
     /** Returns the state of the row with {@code state}, or with that row number, after a change at the given time. */
     public long createVersion(long state, long commitMicros) {
-        return getRowNumber(state) | ((((commitMicros - epochMicros) >> TIME_UNIT_SHIFT) + 1) << ROW_NUMBER_BITS);
+        long version =
+                getRowNumber(state) | ((((commitMicros - epochMicros) >> TIME_UNIT_SHIFT) + 1) << ROW_NUMBER_BITS);
+        if (!hasGenerations) {
+            return version;
+        }
+        boolean isPartial =
+                commitMicros >= epochMicros && Hashing.mixBits(version) >>> Integer.SIZE < PARTIAL_UPDATE_BOUND;
+        long generation = (state + (isPartial ? 0 : 1L << ROW_NUMBER_BITS)) & GENERATION_MASK;
+        // The latest time with these lowest bits that is not after the commit.
+        return version - (((version & GENERATION_MASK) - generation) & GENERATION_MASK);
     }
 
     static long getRowNumber(long state) {
@@ -115,6 +142,11 @@ public abstract sealed class RowDefinition
 
     final long hashVersion(long state) {
         return Hashing.mixBits(~seed + state * Hashing.GOLDEN_GAMMA);
+    }
+
+    /** Like {@link #hashVersion}, for the mutable columns that a partial update of the large workload does not change. */
+    final long hashGeneration(long state) {
+        return hashVersion(hasGenerations ? getRowNumber(state) | (state & GENERATION_MASK) : state);
     }
 
     /** Returns the value of the column that the large workload appends to a table. */

@@ -28,23 +28,30 @@ public final class ScanEventRows extends RowDefinition {
     @Override
     public void computeRow(long state, long[] row) {
         long identity = hashIdentity(state);
-        long version = hashVersion(state);
+        long generation = hashGeneration(state);
         long rowNumber = getRowNumber(state);
         int hubId = HubLoads.chooseHubId(identity);
         row[PARCEL_ID.index()] = toId(rowNumber / 3 * 5);
         row[SCAN_NUMBER.index()] = rowNumber % 3 + 1;
         row[HUB_ID.index()] = hubId;
-        row[EVENT_TYPE.index()] = EVENT_TYPES.chooseIndex(version);
-        row[SCANNER_ID.index()] = hubId * 100L + ((version >>> 10) & 63);
+        row[EVENT_TYPE.index()] = EVENT_TYPES.chooseIndex(generation);
+        row[SCANNER_ID.index()] = hubId * 100L + ((generation >>> 10) & 63);
         row[DWELL_SECONDS.index()] =
-                ((version >>> 16) & 7) == 0 ? Column.NULL : Hashing.toSkewed(version >>> 32, MAX_DWELL_SECONDS);
+                ((generation >>> 16) & 7) == 0 ? Column.NULL : Hashing.toSkewed(generation >>> 32, MAX_DWELL_SECONDS);
         row[SCANNED_AT.index()] =
-                computeUpdatedAt(state, computeCreatedAt(state, identity >>> 32), Hashing.mixBits(version));
-        row[COLUMNS.size()] = choosePayload(version);
+                computeUpdatedAt(state, computeCreatedAt(state, identity >>> 32), Hashing.mixBits(hashVersion(state)));
+        row[COLUMNS.size()] = choosePayload(generation);
+    }
+
+    @Override
+    boolean isInPartialUpdate(int columnIndex) {
+        return columnIndex == PARCEL_ID.index()
+                || columnIndex == SCAN_NUMBER.index()
+                || columnIndex == SCANNED_AT.index();
     }
 
     @Override
     public int computeCategory(long state) {
-        return EVENT_TYPES.chooseIndex(hashVersion(state));
+        return EVENT_TYPES.chooseIndex(hashGeneration(state));
     }
 }

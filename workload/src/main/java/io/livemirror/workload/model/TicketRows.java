@@ -124,7 +124,7 @@ public final class TicketRows extends RowDefinition {
     }
 
     @Override
-    public void computeUpdate(long state, long[] row) {
+    public void computeUpdate(long oldState, long state, long[] row) {
         long identity = hashIdentity(state);
         int[] ages = COLUMN_AGES[(int) (getStep(state, identity) % STEP_COUNT)];
         for (int index = 0; index < ages.length; index++) {

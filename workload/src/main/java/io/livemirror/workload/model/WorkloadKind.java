@@ -9,7 +9,7 @@ public enum WorkloadKind {
     DEFAULT(List.of(Table.PARCEL, Table.SCAN_EVENT, Table.ORDERS, Table.HUB_LOAD), 0.7, 0.1),
     /** Random keys, a wide table with partial updates, and sources that send at different times. */
     DIVERSE(List.of(Table.SHIPMENT, Table.PAYMENT, Table.TICKET, Table.HUB_LOAD, Table.HUB), 0.3, 0.5),
-    /** The default workload on aged tables with random uuid keys and wide rows, which far exceed the memory. */
+    /** The default workload on aged tables with random uuid keys, wide rows and partial updates, which far exceed the memory. */
     LARGE(List.of(Table.LARGE_PARCEL, Table.LARGE_SCAN_EVENT, Table.LARGE_ORDERS, Table.HUB_LOAD), 0.7, 0.1);
 
     @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.

@@ -10,11 +10,51 @@ import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Workload;
 import io.livemirror.workload.model.WorkloadKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LargeWorkloadTest {
     private static final long EPOCH = 1_800_000_000_000_000L;
+
+    @Test
+    void partialUpdatesLeaveTheMirrorEqualToTheSource() {
+        List<Long> suppliedCounts = new ArrayList<>();
+        MapMirror mirror = new MapMirror() {
+            @Override
+            public void addChange(ChangeType type, Table table, long[] row) {
+                super.addChange(type, table, row);
+                if (type == ChangeType.UPDATE) {
+                    long count = Arrays.stream(
+                                    row,
+                                    table.getKeyColumnCount(),
+                                    table.getColumns().size())
+                            .filter(value -> value != Column.OMITTED)
+                            .count();
+                    suppliedCounts.add(count == table.getColumns().size() - table.getKeyColumnCount() ? 0 : count);
+                }
+            }
+        };
+        SourceGenerator generator = new SourceGenerator(
+                new Workload(7, 1, 20_000, 50_000, ChangeMix.DEFAULT, EPOCH, 0, WorkloadKind.LARGE, 33), 0);
+        generator.generateUntil(EPOCH, mirror);
+        assertThat(suppliedCounts).containsOnly(0L);
+        suppliedCounts.clear();
+
+        generator.startChanges(EPOCH);
+        generator.generateUntil(EPOCH + 2_000_000, mirror);
+
+        assertThat(Set.copyOf(suppliedCounts)).containsOnly(0L, 1L, 2L, 3L);
+        assertThat((double) suppliedCounts.stream().filter(count -> count > 0).count() / suppliedCounts.size())
+                .isBetween(0.32, 0.35);
+        for (Table table : WorkloadKind.LARGE.getLargeTables()) {
+            generator.forEachRow(
+                    table,
+                    row -> assertThat(mirror.getRows(table).get(MapMirror.getKey(table, row)))
+                            .isEqualTo(Arrays.copyOf(row, table.getColumns().size())));
+        }
+    }
 
     @Test
     void replacesATenthOfThePreloadedRowsUniformly() {
