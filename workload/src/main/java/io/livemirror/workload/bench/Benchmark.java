@@ -49,7 +49,8 @@ public final class Benchmark {
             @Nullable ManagedCluster cluster,
             PrintStream progress) {
         this.settings = settings;
-        this.endpoints = endpoints;
+        this.endpoints =
+                settings.scenario() == Scenario.SLOW_NODE ? SlowNode.selectOtherGateways(endpoints) : endpoints;
         this.cluster = cluster;
         this.progress = progress;
     }
@@ -148,7 +149,7 @@ public final class Benchmark {
                     ? new MaintenanceEvent(settings.scenario(), window, report, progress)
                     : null;
             FutureTask<Boolean> background = new FutureTask<>(() -> {
-                activity.runActivity();
+                activity.runActivity(cluster);
                 if (maintenance != null) {
                     maintenance.runEvent(Objects.requireNonNull(cluster));
                 }

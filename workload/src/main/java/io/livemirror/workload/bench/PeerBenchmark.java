@@ -134,7 +134,9 @@ public final class PeerBenchmark {
             throws SQLException {
         int wrongAnswerCount = 0;
         for (QueryTemplate template : QueryTemplate.values()) {
-            if ((template.getKind() == WorkloadKind.DEFAULT && template.getRole() != QueryRole.AUDIT)
+            if ((template.getKind() == WorkloadKind.DEFAULT
+                            && template.getRole() != QueryRole.AUDIT
+                            && template.getRole() != QueryRole.MIX)
                     || (template == QueryTemplate.CHECKSUM && peer instanceof PostgresPeer)) {
                 WorkloadQuery query = template.createQuery(0);
                 List<List<String>> rows = ResultReader.queryRows(connection, query.formatSql());

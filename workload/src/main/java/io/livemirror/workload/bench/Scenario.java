@@ -18,6 +18,10 @@ public enum Scenario {
     OVERLAPPING_SCANS,
     /** Keeps many analyst scans running at once. */
     CONCURRENT_SCANS,
+    /** Many analysts with their own roles send range aggregates, joins and windows without pauses. */
+    ANALYST_MIX,
+    /** One node, which no client uses as its gateway, runs for only a quarter of the time. */
+    SLOW_NODE,
     /** Leaves many cursors over all columns open after their first page, as SQL editors do. */
     OPEN_CURSORS,
     /** Adds dashboards that bypass the cache and refresh without a pause, so that they ask for more CPU than there is. */
@@ -69,7 +73,7 @@ public enum Scenario {
     /** Returns how many connections the scenario adds, if it adds many. */
     public int getDefaultClientCount() {
         return switch (this) {
-            case OPEN_CURSORS -> 600;
+            case OPEN_CURSORS, ANALYST_MIX -> 600;
             case WORKSPACE -> 40;
             case DASHBOARD_OVERLOAD -> 240;
             case SCAN_SCALING -> 12;
@@ -81,6 +85,7 @@ public enum Scenario {
     public boolean needsDefaultWorkload() {
         return switch (this) {
             case LONG_SCAN, OVERLAPPING_SCANS, OPEN_CURSORS, UNCACHED_SCAN, SCAN_COMPARISON, WORKSPACE -> true;
+            case ANALYST_MIX -> true;
             default -> false;
         };
     }

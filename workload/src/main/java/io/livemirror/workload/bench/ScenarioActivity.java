@@ -1,6 +1,7 @@
 package io.livemirror.workload.bench;
 
 import io.livemirror.workload.driver.LoadRun;
+import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.driver.QueryDriver;
 import io.livemirror.workload.driver.QuerySession;
 import io.livemirror.workload.driver.SlowScan;
@@ -10,6 +11,7 @@ import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Timestamps;
 import io.livemirror.workload.query.QueryRole;
 import io.livemirror.workload.query.QueryTemplate;
+import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -19,10 +21,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What a scenario does beside the ordinary load, and the criteria that it adds. */
 final class ScenarioActivity {
@@ -82,11 +86,17 @@ final class ScenarioActivity {
     }
 
     /** Runs during the measurement, and returns when its work is complete. */
-    void runActivity() throws SQLException {
-        if (scenario == Scenario.WORKSPACE) {
-            new WorkspaceActivity(clientCount, run, window, report).runActivity();
-            return;
+    void runActivity(@Nullable ManagedCluster cluster) throws IOException, SQLException {
+        // These scenarios prepare during the warm-up.
+        switch (scenario) {
+            case WORKSPACE -> new WorkspaceActivity(clientCount, run, window, report).runActivity();
+            case ANALYST_MIX -> new AnalystMix(run, clientCount, report).runPhases(window);
+            case SLOW_NODE -> SlowNode.pauseRepeatedly(Objects.requireNonNull(cluster), window);
+            default -> runAfterWarmUp();
         }
+    }
+
+    private void runAfterWarmUp() throws SQLException {
         Timestamps.sleepUntil(window.startMicros());
         switch (scenario) {
             case LONG_SCAN -> runSlowScans(1);

@@ -51,7 +51,7 @@ public final class BenchCommand extends MeasurementCommand {
             names = "--clients",
             paramLabel = "N",
             description =
-                    "The connections that a scenario adds. The defaults are 60 scans, 600 cursors or 240 dashboards.")
+                    "The connections that a scenario adds. The defaults are 60 scans, 600 cursors or analysts, or 240 dashboards.")
     @Nullable
     Integer clientCount;
 
@@ -160,10 +160,14 @@ public final class BenchCommand extends MeasurementCommand {
         }
         ClusterEndpoints existingCluster = findExistingCluster();
         WorkloadOptions.checkOption(
-                existingCluster == null || (nodeCount == null && !scenario.killsNodes() && !scenario.hasMaintenance()),
-                "--nodes and the scenarios that start nodes need local nodes, not --servers");
+                existingCluster == null
+                        || (nodeCount == null
+                                && !scenario.killsNodes()
+                                && !scenario.hasMaintenance()
+                                && scenario != Scenario.SLOW_NODE),
+                "--nodes and the scenarios that start or pause nodes need local nodes, not --servers");
         WorkloadOptions.checkOption(
-                !scenario.hasMaintenance()
+                (!scenario.hasMaintenance() && scenario != Scenario.SLOW_NODE)
                         || Objects.requireNonNullElse(nodeCount, isLarge() ? 1 : ManagedCluster.NODE_COUNT) >= 3,
                 "--scenario %s needs at least 3 --nodes".formatted(scenario));
         WorkloadOptions.checkOption(

@@ -5,6 +5,8 @@ public enum QueryRole {
     PROBE,
     DASHBOARD,
     ANALYST,
+    /** A client of the {@code analyst-mix} scenario, which has its own limits. */
+    MIX,
     /** Compares whole tables with the generator's. */
     AUDIT
 }

@@ -51,7 +51,10 @@ public enum QueryTemplate {
     HEAVIEST_BY_COURIER(QueryRole.ANALYST, WorkloadKind.DIVERSE),
     TICKET_SEARCH(QueryRole.ANALYST, WorkloadKind.DIVERSE),
     /** Replaces {@link #TOP_PARCELS} in the large workload, which shares the other templates of the default one. */
-    TOP_UUID_PARCELS(QueryRole.ANALYST, WorkloadKind.LARGE);
+    TOP_UUID_PARCELS(QueryRole.ANALYST, WorkloadKind.LARGE),
+    MIX_RANGE(QueryRole.MIX),
+    MIX_JOIN(QueryRole.MIX),
+    MIX_WINDOW(QueryRole.MIX);
 
     public static final int PARAMETER_SET_COUNT = 5;
 
@@ -178,6 +181,9 @@ public enum QueryTemplate {
                                 kind.getLargeTables().getFirst().getColumns().getFirst(),
                                 ParcelRows.TRACKING_CODE,
                                 ParcelRows.DECLARED_VALUE));
+            case MIX_RANGE -> MixQueries.createRangeAggregate(parameter);
+            case MIX_JOIN -> MixQueries.createJoin(parameter);
+            case MIX_WINDOW -> MixQueries.createWindow(parameter);
             case CHECKSUM -> new ChecksumQuery(Table.values()[index]);
             case EXPORT -> new ExportQuery(index);
             case SHIPMENTS_BY_REGION ->
