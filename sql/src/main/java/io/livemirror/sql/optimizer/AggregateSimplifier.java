@@ -46,7 +46,7 @@ record AggregateSimplifier(ColumnAllocator allocator) {
     private static List<Assignment> removeDerivedKeys(List<Assignment> keys, List<Assignment> results) {
         List<Assignment> renamings = keys.stream()
                 .filter(key -> key.value() instanceof ColumnReference
-                        && EagerAggregation.hasOneFormPerValue(key.value().type()))
+                        && EqualValues.hasOneForm(key.value().type()))
                 .map(key -> new Assignment((ColumnReference) key.value(), key.column()))
                 .toList();
         ColumnSet keyColumns = ColumnSet.of(Assignment.getColumns(renamings));

@@ -1,9 +1,5 @@
 package io.livemirror.sql.optimizer;
 
-import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.PhysicalType;
-import io.livemirror.core.type.TypeKind;
-import io.livemirror.core.type.ValueOrder;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.ExpressionProperties;
@@ -159,7 +155,7 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
     private boolean isReducing(List<Assignment> keys, LogicalNode join, LogicalNode input, double maxGroupCount) {
         if (keys.isEmpty()
                 || !keys.stream()
-                        .allMatch(key -> hasOneFormPerValue(key.column().type()))) {
+                        .allMatch(key -> EqualValues.hasOneForm(key.column().type()))) {
             return false;
         }
         JoinSelectivity origins = new JoinSelectivity(estimator, join.getInputs());
@@ -170,13 +166,5 @@ record EagerAggregation(ColumnAllocator allocator, CardinalityEstimator estimato
         }
         double groupCount = estimator.estimateGroupCount(input, Assignment.getValues(keys));
         return groupCount <= maxGroupCount && groupCount * MIN_REDUCTION <= estimator.estimateRowCount(input);
-    }
-
-    /** Grouping merges values such as 1.0 and 1.00, which an expression above it could tell apart. */
-    static boolean hasOneFormPerValue(DataType type) {
-        return (type.getPhysicalType() == PhysicalType.LONG && !type.kind().isFloatingPoint())
-                || ValueOrder.getEqualityType(type).kind() == TypeKind.TEXT
-                || type.kind() == TypeKind.VARCHAR
-                || type.kind() == TypeKind.UUID;
     }
 }

@@ -126,8 +126,7 @@ final class JoinDeferral {
                 .toList();
         if (keys.isEmpty()
                 || !keys.stream()
-                        .allMatch(key ->
-                                EagerAggregation.hasOneFormPerValue(key.column().type()))) {
+                        .allMatch(key -> EqualValues.hasOneForm(key.column().type()))) {
             return null;
         }
         CostedPlan result = addAggregate(

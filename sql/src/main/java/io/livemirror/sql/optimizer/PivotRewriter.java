@@ -63,7 +63,7 @@ record PivotRewriter(ColumnAllocator allocator, CardinalityEstimator estimator) 
                         aggregate.keys().stream(), columns.stream().map(allocator::createKey))
                 .toList();
         if (columns.isEmpty()
-                || !columns.stream().allMatch(column -> EagerAggregation.hasOneFormPerValue(column.type()))
+                || !columns.stream().allMatch(column -> EqualValues.hasOneForm(column.type()))
                 || estimator.estimateMaxGroupCount(input, Assignment.getValues(lowerKeys))
                         > Math.min(MAX_GROUP_COUNT, estimator.estimateRowCount(input) / MIN_ROWS_PER_GROUP)) {
             return node;

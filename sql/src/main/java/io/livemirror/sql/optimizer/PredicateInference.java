@@ -10,6 +10,7 @@ import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.JoinConditions;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,12 @@ final class PredicateInference {
             ColumnReference restricted = findRestrictedColumn(conjunct);
             for (Set<ColumnReference> equalColumns : classes) {
                 if (restricted != null && equalColumns.contains(restricted)) {
-                    equalColumns.forEach(column -> inferred.add(
-                            Assignment.substituteValues(conjunct, List.of(new Assignment(restricted, column)))));
+                    // A collation or another definition of an enum orders equal values differently.
+                    equalColumns.stream()
+                            .filter(column -> Objects.equals(
+                                    column.type().details(), restricted.type().details()))
+                            .forEach(column -> inferred.add(Assignment.substituteValues(
+                                    conjunct, List.of(new Assignment(restricted, column)))));
                 }
             }
             if (conjunct instanceof Expression.Or or && left.isReadBy(or) && right.isReadBy(or)) {

@@ -25,6 +25,7 @@ import io.livemirror.sql.logical.LogicalOperator.Window;
 import io.livemirror.sql.logical.LogicalOperator.With;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,18 +52,17 @@ final class PredicatePushdown {
                         .addFilter(volatileConjuncts);
             }
             case Compute compute ->
-                pushThroughAssignments(node, compute.assignments(), conjuncts, node.getOutputColumns());
+                pushThroughAssignments(node, compute.assignments(), conjuncts, _ -> node.getOutputColumns());
             case Aggregate aggregate
             when !aggregate.keys().isEmpty() ->
                 pushThroughAssignments(
-                        node, aggregate.keys(), conjuncts, ColumnSet.of(Assignment.getColumns(aggregate.keys())));
+                        node, aggregate.keys(), conjuncts, selectKeys(Assignment.getColumns(aggregate.keys())));
             case Window window ->
-                pushThroughAssignments(node, List.of(), conjuncts, selectColumns(window.partitionKeys()));
-            case DistinctOn distinct ->
-                pushThroughAssignments(node, List.of(), conjuncts, selectColumns(distinct.keys()));
+                pushThroughAssignments(node, List.of(), conjuncts, selectKeys(window.partitionKeys()));
+            case DistinctOn distinct -> pushThroughAssignments(node, List.of(), conjuncts, selectKeys(distinct.keys()));
             case Sort _, TableFunction _ ->
                 pushThroughAssignments(
-                        node, List.of(), conjuncts, node.getInput().getOutputColumns());
+                        node, List.of(), conjuncts, _ -> node.getInput().getOutputColumns());
             case Limit limit when limit.equals(Limit.BARRIER) -> pushThroughBarrier(node, conjuncts);
             case With _ when node.isPairwiseLeftJoin() -> pushIntoPreservedRows(node, conjuncts);
             case With _, BindReference _ ->
@@ -113,20 +113,26 @@ final class PredicatePushdown {
         return node.withInputs(pushConjuncts(node.getInput(), pushed)).addFilter(remaining);
     }
 
-    static ColumnSet selectColumns(List<Expression> keys) {
-        return ColumnSet.of(
-                keys.stream().filter(ColumnReference.class::isInstance).toList());
+    /** Returns, for a conjunct, the {@code keys} by which it keeps or removes whole groups. */
+    static Function<Expression, ColumnSet> selectKeys(List<? extends Expression> keys) {
+        return conjunct -> EqualValues.selectInterchangeableKeys(keys, conjunct);
     }
 
-    /** Pushes the conjuncts that read no output of {@code node} other than {@code passingColumns}. */
+    /** Pushes the conjuncts that read no output of {@code node} other than their {@code passingColumns}. */
     private static LogicalNode pushThroughAssignments(
-            LogicalNode node, List<Assignment> assignments, List<Expression> conjuncts, ColumnSet passingColumns) {
-        ColumnSet blockingColumns = node.getOutputColumns().subtract(passingColumns);
+            LogicalNode node,
+            List<Assignment> assignments,
+            List<Expression> conjuncts,
+            Function<Expression, ColumnSet> passingColumns) {
         List<Expression> remaining = new ArrayList<>(conjuncts);
         List<Expression> pushed = removeConjuncts(
-                remaining, conjunct -> !blockingColumns.isReadBy(conjunct) && canSubstitute(conjunct, assignments));
+                remaining, conjunct -> canPass(conjunct, node, passingColumns) && canSubstitute(conjunct, assignments));
         return node.withInputs(pushConjuncts(node.getInput(), substituteValues(pushed, assignments)))
                 .addFilter(remaining);
+    }
+
+    static boolean canPass(Expression conjunct, LogicalNode node, Function<Expression, ColumnSet> passingColumns) {
+        return !node.getOutputColumns().subtract(passingColumns.apply(conjunct)).isReadBy(conjunct);
     }
 
     static boolean canSubstitute(Expression conjunct, List<Assignment> assignments) {
@@ -152,14 +158,17 @@ final class PredicatePushdown {
         if (union.inputValues().stream().flatMap(List::stream).anyMatch(ExpressionProperties::isVolatile)) {
             return node.mapInputs(PredicatePushdown::pushPredicates).addFilter(conjuncts);
         }
+        List<Expression> remaining = new ArrayList<>(conjuncts);
+        List<Expression> pushed = removeConjuncts(
+                remaining, conjunct -> union.isAll() || canPass(conjunct, node, selectKeys(union.columns())));
         List<LogicalNode> inputs = new ArrayList<>();
         for (List<Expression> values : union.inputValues()) {
             List<Assignment> assignments = IntStream.range(0, values.size())
                     .mapToObj(index -> new Assignment(union.columns().get(index), values.get(index)))
                     .toList();
-            inputs.add(pushConjuncts(node.getInputs().get(inputs.size()), substituteValues(conjuncts, assignments)));
+            inputs.add(pushConjuncts(node.getInputs().get(inputs.size()), substituteValues(pushed, assignments)));
         }
-        return new LogicalNode(union, inputs);
+        return new LogicalNode(union, inputs).addFilter(remaining);
     }
 
     private static LogicalNode pushIntoJoin(

@@ -63,7 +63,7 @@ record SetOperationRewriter(ColumnAllocator allocator) {
         return operation.kind() != SetOperator.UNION
                 && !operation.isAll()
                 && !operation.columns().isEmpty()
-                && operation.columns().stream().allMatch(column -> EagerAggregation.hasOneFormPerValue(column.type()));
+                && operation.columns().stream().allMatch(column -> EqualValues.hasOneForm(column.type()));
     }
 
     private void collectBranches(Branch branch, List<Branch> branches) {

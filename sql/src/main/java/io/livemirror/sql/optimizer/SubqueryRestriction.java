@@ -35,6 +35,7 @@ import io.livemirror.sql.logical.OperatorRewriter;
 import io.livemirror.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +111,7 @@ final class SubqueryRestriction {
         }
         if (node.isPairwiseLeftJoin()) {
             LogicalNode preserved = node.getInput().getInput();
-            List<Expression> inputLinks = substituteLinks(node, links, preserved.getOutputColumns(), List.of());
+            List<Expression> inputLinks = substituteLinks(node, links, _ -> preserved.getOutputColumns(), List.of());
             LogicalNode rows = completeRestriction(restrictNode(preserved, inputLinks), inputLinks);
             return new Rows(node.withInputs(node.getInput().withInputs(rows), node.getSecondInput()), false);
         }
@@ -142,13 +143,17 @@ final class SubqueryRestriction {
     private List<Expression> findInputLinks(LogicalNode node, int inputIndex, List<Expression> links) {
         ColumnSet inputColumns = node.getInputs().get(inputIndex).getOutputColumns();
         return switch (node.getOperator()) {
-            case Compute compute -> substituteLinks(node, links, node.getOutputColumns(), compute.assignments());
+            case Compute compute -> substituteLinks(node, links, _ -> node.getOutputColumns(), compute.assignments());
             case Aggregate aggregate ->
-                substituteLinks(node, links, ColumnSet.of(Assignment.getColumns(aggregate.keys())), aggregate.keys());
+                substituteLinks(
+                        node,
+                        links,
+                        PredicatePushdown.selectKeys(Assignment.getColumns(aggregate.keys())),
+                        aggregate.keys());
             case Window window ->
-                substituteLinks(node, links, PredicatePushdown.selectColumns(window.partitionKeys()), List.of());
+                substituteLinks(node, links, PredicatePushdown.selectKeys(window.partitionKeys()), List.of());
             case DistinctOn distinct ->
-                substituteLinks(node, links, PredicatePushdown.selectColumns(distinct.keys()), List.of());
+                substituteLinks(node, links, PredicatePushdown.selectKeys(distinct.keys()), List.of());
             case Sort _ -> links;
             case With _, BindReference _ -> inputIndex == 1 ? links : List.of();
             case Limit limit when !limit.equals(Limit.BARRIER) -> List.of();
@@ -157,20 +162,23 @@ final class SubqueryRestriction {
             case Join join
             when ROW_PRESERVING_TYPES.contains(join.type())
                     || (inputIndex == 0 && node.getSecondInput().hasExactlyOneRow()) ->
-                substituteLinks(node, links, inputColumns, List.of());
+                substituteLinks(node, links, _ -> inputColumns, List.of());
             case Filter _, Join _, TableFunction _, Limit _ ->
-                substituteLinks(node, selectLinks(links, this::isInfallibleLink), inputColumns, List.of());
+                substituteLinks(node, selectLinks(links, this::isInfallibleLink), _ -> inputColumns, List.of());
             default -> List.of();
         };
     }
 
     /** Returns the links that read no output of {@code node} other than {@code passingColumns}, in terms of its input. */
     private List<Expression> substituteLinks(
-            LogicalNode node, List<Expression> links, ColumnSet passingColumns, List<Assignment> assignments) {
-        ColumnSet blockingColumns = node.getOutputColumns().subtract(passingColumns);
+            LogicalNode node,
+            List<Expression> links,
+            Function<Expression, ColumnSet> passingColumns,
+            List<Assignment> assignments) {
         return selectLinks(
                         links,
-                        link -> !blockingColumns.isReadBy(link) && PredicatePushdown.canSubstitute(link, assignments))
+                        link -> PredicatePushdown.canPass(link, node, passingColumns)
+                                && PredicatePushdown.canSubstitute(link, assignments))
                 .stream()
                 .map(link -> Assignment.substituteValues(link, assignments))
                 // A comparison with a constant is no key, so the semi-join would test every pair.
