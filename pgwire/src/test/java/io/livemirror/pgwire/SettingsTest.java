@@ -1,5 +1,6 @@
 package io.livemirror.pgwire;
 
+import io.livemirror.catalog.RoleDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.protocol.transport.FeatureRange;
@@ -127,5 +128,58 @@ class SettingsTest extends ServerTestBase {
         client.queryRows("BEGIN READ ONLY; SET TRANSACTION READ WRITE; SAVEPOINT first; SET TRANSACTION READ WRITE");
         client.queryRows("SELECT 1; SET TRANSACTION READ ONLY; ROLLBACK TO first");
         assertThat(client.queryRows("SHOW transaction_read_only")).containsExactly("off");
+    }
+
+    @Test
+    void prefixedSettingIsRefused() throws IOException {
+        for (String statement : List.of(
+                "SET livemirror.max_staleness = '1ms'",
+                "SET LOCAL LiveMirror.excluded_sources = east",
+                "SET livemirror.max_stalenes = '1ms'",
+                "SELECT set_config('livemirror.max_staleness', '1ms', false)",
+                "ALTER ROLE livemirror SET livemirror.max_staleness = '1ms'")) {
+            assertThat(client.queryError(statement)).startsWith("42704").contains("reserved");
+        }
+        assertThat(client.queryRows("SET app.max_staleness = 'x'; SHOW app.max_staleness")).containsExactly("x");
+    }
+
+    @Test
+    void prefixedLimitThatARoleHasStoredApplies() throws IOException {
+        client.queryRows("CREATE USER ana");
+        server.catalogService.update(editor -> {
+            RoleDefinition role = editor.getCatalog().findRole("ana");
+            editor.putRole(new RoleDefinition(role.id(), role.name(), false, true, null,
+                    Map.of("livemirror.max_staleness", "50ms", "livemirror.other", "1"), role.grants()));
+        });
+        try (WireClient ana = server.connect("ana")) {
+            assertThat(ana.queryRows("SHOW max_staleness")).containsExactly("50ms");
+        }
+        client.queryRows("ALTER ROLE ana RESET max_staleness");
+        try (WireClient ana = server.connect("ana")) {
+            assertThat(ana.queryRows("SHOW max_staleness")).containsExactly("off");
+        }
+    }
+
+    @Test
+    void misspelledHintIsRefused() throws IOException {
+        for (String hint : List.of(
+                "/*+ max_stalenes(50ms) */",
+                "/*+ max-staleness(50ms) */",
+                "/*+ max_staleness=50ms */",
+                "/*+ SeqScan(t) staleness(50ms) */",
+                "/*+ Set(max_staleness 50ms) */",
+                "/*+ excluded_sources(east) */",
+                "/* + max_staleness(50ms) */",
+                "/* max_staleness(50ms) */",
+                "--+ max_staleness(50ms)\n")) {
+            assertThat(client.queryError("SELECT " + hint + " 1")).as(hint).startsWith("42601").contains("max_staleness(50ms)");
+        }
+        for (String comment : List.of(
+                "/*+ SeqScan(t) Leading((a b) c), max_staleness(1s) */",
+                "/*++++++*/",
+                "/* no max_staleness(50ms) here */",
+                "-- /*+ max_staleness(50ms) */\n")) {
+            assertThat(client.queryRows("SELECT " + comment + " 1")).containsExactly("1");
+        }
     }
 }

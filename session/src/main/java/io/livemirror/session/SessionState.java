@@ -1,5 +1,6 @@
 package io.livemirror.session;
 
+import java.util.TreeMap;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.catalog.RoleRights;
@@ -48,9 +49,13 @@ final class SessionState {
         this.memory = new SessionMemory(service, activity, SessionResources.resolve(service, role.id(), role.id()));
         this.objects = new SessionObjects(memory);
         this.transaction = new Transaction(service, settings, objects, activity, memory, this::sendWarning);
-        role.settings()
-                .forEach((name, value) ->
-                        settings.setInitialValue(Settings.getSetting(name), Settings.decodeRoleValue(name, value)));
+        // In the order of the keys, max_staleness overrides livemirror.max_staleness.
+        new TreeMap<>(role.settings()).forEach((key, value) -> {
+            Setting<?> setting = Settings.findStoredSetting(key);
+            if (setting != null) {
+                settings.setInitialValue(setting, Settings.decodeRoleValue(key, value));
+            }
+        });
         initialSettings.forEach((name, value) -> settings.setInitialValue(Settings.getSetting(name), value));
         getCurrentRole();
     }

@@ -1,5 +1,6 @@
 package io.livemirror.definition.setting;
 
+import io.livemirror.core.error.SqlState;
 import static io.livemirror.definition.setting.Setting.Flag.READ_ONLY;
 import static io.livemirror.definition.setting.Setting.Flag.REPORTED;
 
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Settings {
     /** The value of an optional duration or timestamp that is not set. */
     public static final long OFF = Long.MIN_VALUE;
+
+    /** As a user-defined setting, {@code livemirror.max_staleness} would be accepted and set no limit. */
+    private static final String RESERVED_PREFIX = "livemirror.";
 
     private static final SortedMap<String, Setting<?>> SETTINGS_BY_KEY = new TreeMap<>();
     private static final SettingType<String> ISOLATION_LEVEL =
@@ -178,7 +182,19 @@ public final class Settings {
     }
 
     public static LivemirrorException createUnrecognized(String name) {
-        return PostgresNames.createMissingSettingError(name);
+        String key = name.toLowerCase(Locale.ROOT);
+        return !key.startsWith(RESERVED_PREFIX)
+                ? PostgresNames.createMissingSettingError(name)
+                : new LivemirrorException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "unrecognized configuration parameter \"%s\"; the prefix \"%s\" is reserved, and settings such as max_staleness have none"
+                                .formatted(name, RESERVED_PREFIX));
+    }
+
+    /** Returns the setting that a role's stored {@code key} means, or null. Releases before 0.7.0 stored keys with the reserved prefix. */
+    public static @Nullable Setting<?> findStoredSetting(String key) {
+        Setting<?> setting = findSetting(key);
+        return setting == null && key.equals(RESERVED_PREFIX + MAX_STALENESS.getKey()) ? MAX_STALENESS : setting;
     }
 
     /** Returns the text that {@code set_config} would take for a role's {@code storedText} of the setting {@code key}. */
@@ -197,7 +213,7 @@ public final class Settings {
     }
 
     static boolean isUserDefined(String name) {
-        return name.indexOf('.') > 0 && name.length() < 128 && !SETTINGS_BY_KEY.containsKey(name);
+        return name.indexOf('.') > 0 && name.length() < 128 && !name.startsWith(RESERVED_PREFIX);
     }
 
     private static <T> Setting<T> define(

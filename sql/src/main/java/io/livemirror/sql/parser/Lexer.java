@@ -242,9 +242,11 @@ final class Lexer {
             if (isSpace(getCharacter(0))) {
                 index++;
             } else if (sql.startsWith("--", index)) {
+                int commentStart = index;
                 while (index < sql.length() && !isNewline(getCharacter(0))) {
                     index++;
                 }
+                recordHint(commentStart);
             } else if (sql.startsWith("/*", index)) {
                 skipBlockComment();
             } else {
@@ -264,8 +266,13 @@ final class Lexer {
             depth += depthChange;
             index += depthChange == 0 ? 1 : 2;
         } while (depth > 0);
-        if (sql.charAt(tokenStart + 2) == '+') {
-            hints.add(new Hint(sql.substring(tokenStart + 3, index - 2), tokenStart));
+        recordHint(tokenStart);
+    }
+
+    private void recordHint(int commentStart) {
+        String comment = sql.substring(commentStart, index);
+        if (Hints.isHint(comment)) {
+            hints.add(new Hint(comment, commentStart));
         }
     }
 

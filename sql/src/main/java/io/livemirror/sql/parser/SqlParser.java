@@ -31,8 +31,6 @@ public final class SqlParser {
     /** The wire protocol's limit. */
     public static final int MAX_PARAMETER_COUNT = 65_535;
 
-    private static final Pattern STALENESS_HINT =
-            Pattern.compile("\\bmax_staleness\\b\\s*(?:\\(([^()]*)\\))?", Pattern.CASE_INSENSITIVE);
     private static final Set<String> UNSUPPORTED_COMMANDS = Keywords.splitWords("""
             call checkpoint cluster do import listen load lock notify reindex security""");
 
@@ -52,9 +50,11 @@ public final class SqlParser {
         return new SqlParser(sql).parseStatements();
     }
 
-    /** Parses text that must be exactly one query, such as a view's definition. */
+    /** Parses text that must be exactly one query, such as a view's definition, and ignores its hints. */
     public static Statement.Select parseSelect(String sql) {
-        List<ParsedStatement> statements = parseScript(sql);
+        SqlParser parser = new SqlParser(sql);
+        parser.hints.clear();
+        List<ParsedStatement> statements = parser.parseStatements();
         if (statements.size() == 1 && statements.getFirst().statement() instanceof Statement.Select select) {
             return select;
         }
@@ -217,14 +217,7 @@ public final class SqlParser {
         List<String> limits = new ArrayList<>();
         while (!hints.isEmpty()
                 && hints.getFirst().start() < tokens.peekToken(offset).start()) {
-            Matcher matcher = STALENESS_HINT.matcher(hints.removeFirst().text());
-            while (matcher.find()) {
-                if (matcher.group(1) == null) {
-                    // Ignoring a malformed hint would return a stale answer without a refusal.
-                    throw tokens.createSyntaxError("invalid hint: expected the form max_staleness(50ms)");
-                }
-                limits.add(matcher.group(1).replace("'", "").strip());
-            }
+            limits.addAll(Hints.parseLimits(hints.removeFirst().text(), tokens));
         }
         return List.copyOf(limits);
     }
