@@ -1,5 +1,6 @@
 package io.livemirror.session;
 
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.setting.Settings;
@@ -68,6 +69,9 @@ record CopyOptions(
                         (isInput ? "COPY FROM" : "COPY TO") + " option \"" + name + "\" in format " + format);
             }
         }
+        if (format == Format.BINARY) {
+            columns.forEach(CopyOptions::requireBinaryFormat);
+        }
         Charset charset = switch (options.getOrDefault("encoding", "utf8")
                 .toLowerCase(Locale.ROOT)
                 .replaceAll("[-_]", "")) {
@@ -104,6 +108,16 @@ record CopyOptions(
                 parseColumnList(options.getOrDefault("force_not_null", ""), columns),
                 matchesHeader,
                 charset);
+    }
+
+    /** The stream names no types, so its other end would take an opaque value's text for the binary format of the catalog's type. */
+    private static void requireBinaryFormat(Column column) {
+        if (column.type().kind() == TypeKind.OPAQUE) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "COPY in binary format is not supported for column \"%s\" of type %s; use the format text or csv, or cast the column to text"
+                            .formatted(column.name(), column.type().formatName()));
+        }
     }
 
     private static Format parseFormat(String name) {

@@ -1,5 +1,9 @@
 package io.livemirror.distribution.postgres;
 
+import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayOutputStream;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -245,6 +249,25 @@ class SourceTypesTest extends MirrorTestBase {
             assertThat(readWithJdbc(cluster.getNode(1).sqlPort() + "/livemirror?user=livemirror", prepareThreshold))
                     .hasSize(32)
                     .isEqualTo(readWithJdbc(shard.port() + "/" + shard.name() + "?user=postgres", prepareThreshold));
+        }
+    }
+
+    @Test
+    void binaryCopyRefusesAnOpaqueColumn() throws Exception {
+        shard.execute("CREATE TABLE locker (id int PRIMARY KEY, location point); INSERT INTO locker VALUES (1, '(4.8357,45.7641)')");
+        mirrorOrders();
+        try (Connection connection = cluster.connect(1)) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            assertThatThrownBy(() -> copies.copyOut("COPY locker TO STDOUT (FORMAT binary)"))
+                    .hasMessageContainingAll("location", "point")
+                    .hasFieldOrPropertyWithValue("SQLState", "0A000");
+            ByteArrayOutputStream stream = new ByteArrayOutputStream();
+            copies.copyOut("COPY (SELECT location::text FROM locker) TO STDOUT (FORMAT binary)", stream);
+            assertThat(stream.toString(StandardCharsets.ISO_8859_1)).contains("(4.8357,45.7641)");
+
+            Sql.execute(connection, "CREATE TEMP TABLE copied AS SELECT location FROM locker");
+            assertThatThrownBy(() -> copies.copyIn("COPY copied FROM STDIN (FORMAT binary)"))
+                    .hasFieldOrPropertyWithValue("SQLState", "0A000");
         }
     }
 
