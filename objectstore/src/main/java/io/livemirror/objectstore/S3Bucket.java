@@ -1,5 +1,7 @@
 package io.livemirror.objectstore;
 
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.io.DetachedTransfers;
 import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.IoClass;
@@ -341,47 +343,45 @@ final class S3Bucket implements AutoCloseable {
         });
     }
 
-    /** Returns none if the credentials or the server do not allow the listing. */
+    /** Throws a {@link LivemirrorException} if the credentials or the server do not allow the listing. */
     List<ObjectStore.IncompleteUpload> listIncompleteUploads() throws IOException {
         try {
-            // Other programs can have uploads in the bucket.
-            List<ObjectStore.IncompleteUpload> uploads = new ArrayList<>();
-            for (String prefix : List.of("sources/", "workspaces/")) {
-                call(
-                                prefix,
-                                () -> client
-                                        .listMultipartUploadsPaginator(request -> request.bucket(settings.bucket())
-                                                .prefix(keyPrefix + prefix))
-                                        .uploads()
-                                        .stream()
-                                        .toList())
-                        .forEach(upload -> uploads.add(() -> abortUpload(upload)));
-            }
-            return uploads;
+            // MinIO matches a prefix only if it is a whole key. Other programs can have uploads in the bucket.
+            return call("", () -> client
+                    .listMultipartUploadsPaginator(request -> request.bucket(settings.bucket()))
+                    .uploads()
+                    .stream()
+                    .filter(upload -> upload.key().startsWith(keyPrefix + "sources/") || upload.key().startsWith(keyPrefix + "workspaces/"))
+                    .<ObjectStore.IncompleteUpload>map(upload -> () -> abortUpload(upload))
+                    .toList());
         } catch (IOException e) {
-            if (e.getCause() instanceof S3Exception refusal
-                    && List.of(HttpURLConnection.HTTP_FORBIDDEN, HttpURLConnection.HTTP_NOT_IMPLEMENTED)
-                            .contains(refusal.statusCode())) {
-                LoggerFactory.getLogger(S3Bucket.class)
-                        .warn(
-                                "Cannot list the incomplete uploads, so only a lifecycle rule deletes them: {}",
-                                e.getMessage());
-                return List.of();
-            }
+            throwIfRefused(e, "s3:ListBucketMultipartUploads");
             throw e;
         }
     }
 
+    private static void throwIfRefused(IOException failure, String permission) {
+        if (failure.getCause() instanceof S3Exception refusal
+                && List.of(HttpURLConnection.HTTP_FORBIDDEN, HttpURLConnection.HTTP_NOT_IMPLEMENTED).contains(refusal.statusCode())) {
+            throw new LivemirrorException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "an incomplete upload can still hold deleted rows, because the object store refuses %s: %s"
+                            .formatted(permission, failure.getMessage()),
+                    failure);
+        }
+    }
+
     private void abortUpload(MultipartUpload upload) throws IOException {
-        call(upload.key(), () -> {
-            try {
-                client.abortMultipartUpload(request ->
-                        request.bucket(settings.bucket()).key(upload.key()).uploadId(upload.uploadId()));
-            } catch (NoSuchUploadException _) {
-                // It has ended since the listing.
+        try {
+            call(upload.key(), () -> client.abortMultipartUpload(request ->
+                    request.bucket(settings.bucket()).key(upload.key()).uploadId(upload.uploadId())));
+        } catch (IOException e) {
+            throwIfRefused(e, "s3:AbortMultipartUpload");
+            // An upload can end after the listing.
+            if (!(e.getCause() instanceof NoSuchUploadException)) {
+                throw e;
             }
-            return upload;
-        });
+        }
     }
 
     void delete(String key) throws IOException {

@@ -155,7 +155,7 @@ class S3BucketTest {
     }
 
     @Test
-    void incompleteUploadsAreAbortedUnlessTheirListingIsForbidden() throws Exception {
+    void incompleteUploadsAreAbortedOrReported() throws Exception {
         AtomicInteger listingStatus = new AtomicInteger(200);
         List<String> deletions = new CopyOnWriteArrayList<>();
         HttpServer server =
@@ -164,9 +164,11 @@ class S3BucketTest {
                         deletions.add(exchange.getRequestURI().toString());
                         exchange.sendResponseHeaders(204, -1);
                     } else {
-                        String upload = "<Upload><Key>sources/2/1-1.flush</Key><UploadId>7</UploadId></Upload>";
+                        String upload = "<Upload><Key>sources/2/1-1.flush</Key><UploadId>7</UploadId></Upload>"
+ + "<Upload><Key>other/sources/2/1-1.flush</Key><UploadId>8</UploadId></Upload>";
+ // Like MinIO, it matches no prefix that is not a whole key.
                         String response = "<Result>%s</Result>"
-                                .formatted(exchange.getRequestURI().getQuery().contains("sources") ? upload : "");
+                                .formatted(exchange.getRequestURI().getQuery().contains("prefix") ? "" : upload);
                         exchange.sendResponseHeaders(listingStatus.get(), response.length());
                         exchange.getResponseBody().write(response.getBytes(UTF_8));
                     }
@@ -179,7 +181,7 @@ class S3BucketTest {
                 upload.deleteUpload();
             }
             listingStatus.set(403);
-            assertThat(bucket.listIncompleteUploads()).isEmpty();
+            assertThatThrownBy(bucket::listIncompleteUploads).hasMessageContainingAll("incomplete upload", "s3:ListBucketMultipartUploads");
         } finally {
             server.stop(0);
         }

@@ -183,7 +183,7 @@ public final class Erasure {
                 return obstacle;
             }
             // A node of release 0.5.0 does not wait for its uploads.
-            uploads = catalog.features().hasLevel4() ? objectStore.listIncompleteUploads() : List.of();
+            uploads = catalog.features().hasLevel4() ? listUploads() : List.of();
             phase = Phase.LOCAL_COPIES;
             return "the nodes have yet to erase their logs and caches";
         }
@@ -197,6 +197,17 @@ public final class Erasure {
                             .formatted(String.join(", ", snapshotNames)));
         }
         return null;
+    }
+
+    /** A refused listing fails the statement only after everything else is erased. */
+    private List<ObjectStore.IncompleteUpload> listUploads() throws IOException {
+        try {
+            return objectStore.listIncompleteUploads();
+        } catch (LivemirrorException refusal) {
+            return List.of(() -> {
+                throw refusal;
+            });
+        }
     }
 
     /** Returns null once the timestamp is final, and every source has reached it. */
