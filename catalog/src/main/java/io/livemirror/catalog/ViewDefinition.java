@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param referencedRelationIds the tables and views that the query reads
  * @param binding is null below feature level 2. The names in the text are then resolved at each use.
+ * @param allowsPartialSources whether readers may leave out sources without rights on its tables. Needs feature level 5.
  */
 public record ViewDefinition(
         int id,
@@ -18,8 +19,9 @@ public record ViewDefinition(
         List<String> columnNames,
         String queryText,
         List<Integer> referencedRelationIds,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewBinding binding) {
-    public ViewDefinition {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewBinding binding,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowsPartialSources) {
+ public ViewDefinition {
         columnNames = List.copyOf(columnNames);
         referencedRelationIds = List.copyOf(referencedRelationIds);
     }
@@ -32,6 +34,10 @@ public record ViewDefinition(
             String queryText,
             List<Integer> referencedRelationIds) {
         this(id, schemaName, name, columnNames, queryText, referencedRelationIds, null);
+    }
+
+    public ViewDefinition(int id, String schemaName, String name, List<String> columnNames, String queryText, List<Integer> referencedRelationIds, @Nullable ViewBinding binding) {
+        this(id, schemaName, name, columnNames, queryText, referencedRelationIds, binding, false);
     }
 
     /** The hidden view of a policy is named after that, with its id as a suffix. */
@@ -51,11 +57,19 @@ public record ViewDefinition(
     }
 
     public ViewDefinition withBinding(@Nullable ViewBinding newBinding) {
-        return new ViewDefinition(id, schemaName, name, columnNames, queryText, referencedRelationIds, newBinding);
+        return new ViewDefinition(id, schemaName, name, columnNames, queryText, referencedRelationIds, newBinding, allowsPartialSources);
     }
 
     /** Each of {@code relationIds} takes the place of the one at its index. */
     public ViewDefinition withReferencedRelationIds(List<Integer> relationIds) {
-        return new ViewDefinition(id, schemaName, name, columnNames, queryText, relationIds, binding);
+        return new ViewDefinition(id, schemaName, name, columnNames, queryText, relationIds, binding, allowsPartialSources);
+    }
+
+    public ViewDefinition withName(String newName) {
+        return new ViewDefinition(id, schemaName, newName, columnNames, queryText, referencedRelationIds, binding, allowsPartialSources);
+    }
+
+    public ViewDefinition withPartialSources(boolean isAllowed) {
+        return new ViewDefinition(id, schemaName, name, columnNames, queryText, referencedRelationIds, binding, isAllowed);
     }
 }

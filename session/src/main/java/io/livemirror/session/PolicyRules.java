@@ -22,8 +22,9 @@ final class PolicyRules {
             List<RelationRead> reads,
             Catalog catalog,
             SessionSettings settings,
-            Predicate<TableSchema> canReadWholeTable) {
-        Set<Relation> policyViews = new HashSet<>();
+            Predicate<TableSchema> canReadWholeTable,
+ PartialViews partialViews) {
+ Set<Relation> policyViews = new HashSet<>();
         for (RelationRead read : reads) {
             boolean isForPolicy =
                     read.isInPolicy() || (!policyViews.isEmpty() && policyViews.contains(read.enclosingView()));
@@ -53,14 +54,10 @@ final class PolicyRules {
                             "snapshot_sources with a staged source beside another, and a view of the sharded table \"%s\" (select the staged source alone, or grant the view's tables)"
                                     .formatted(table.name()));
                 }
-                if (read.isFiltering()
-                        && omitsActiveSource(catalog, settings)
-                        && !reads.stream().allMatch(other -> isVisible(other, canReadWholeTable))) {
-                    throw LivemirrorException.createUnsupported(
-                            "snapshot_sources or excluded_sources with a view in which the sharded table \"%s\" can hide rows (reset them, or grant the view's tables)"
-                                    .formatted(table.name()));
-                }
             }
+        }
+        if (omitsActiveSource(catalog, settings)) {
+            partialViews.requirePermission();
         }
     }
 

@@ -321,7 +321,7 @@ final class QueryRunner {
                 transactionCatalog,
                 base,
                 roleCatalog);
-        PolicyRules.checkSettings(query.reads(), catalog, state.settings, this::canReadWholeTable);
+        PolicyRules.checkSettings(query.reads(), catalog, state.settings, this::canReadWholeTable, new PartialViews(query.reads(), catalog, roleCatalog, state.getCurrentRole()));
         state.transaction.requireFirstDefinitions(query.reads(), committed);
         if (conflict != null
                 && (!listWritableTables(query, catalog).isEmpty() || !readsSameRelations(query, catalog, committed))) {

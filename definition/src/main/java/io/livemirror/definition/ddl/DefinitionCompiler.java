@@ -121,7 +121,8 @@ public final class DefinitionCompiler {
                         new RenameView(ObjectKind.VIEW, name, ifExists, rename.newName()), "ALTER TABLE", searchPath);
             case RenameView rename ->
                 ViewStatements.compileRename(rename, "ALTER " + rename.kind().formatKeywords(), searchPath);
-            case CreateIndex create -> IndexStatements.compileCreate(create, searchPath);
+            case DefinitionStatement.SetViewOptions alter -> ViewStatements.compileOptions(alter, searchPath);
+ case CreateIndex create -> IndexStatements.compileCreate(create, searchPath);
             case SetComment comment -> CommentStatement.compileComment(comment, searchPath);
             case DefinitionStatement.CreateSnapshot create -> SnapshotStatements.compileCreate(create, context);
             case DefinitionStatement.PolicyStatement policy ->

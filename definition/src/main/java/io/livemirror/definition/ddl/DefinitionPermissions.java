@@ -67,7 +67,8 @@ final class DefinitionPermissions {
             case CreateResultTable table ->
                 requireCreation(table.create().query().name(), table.create().isTemporary());
             case AlterTable alter -> requireOwnership(alter.name(), false);
-            case RenameView rename -> requireOwnership(rename.name(), false);
+            case DefinitionStatement.SetViewOptions alter -> requireOwnership(alter.name(), false);
+ case RenameView rename -> requireOwnership(rename.name(), false);
             case CreateIndex create -> requireOwnership(create.table(), false);
             case DefinitionStatement.PolicyStatement policy -> {
                 requireOwnership(policy.table(), false);

@@ -1,5 +1,6 @@
 package io.livemirror.definition.ddl;
 
+import java.util.Map;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.RoleDefinition;
@@ -112,7 +113,7 @@ record PolicyStatements(SearchPath searchPath, EvaluationContext context, RoleDe
                         viewId,
                         RowSecurity.SCHEMA_NAME,
                         name.name(),
-                        new DefinitionStatement.CreateView(name, false, List.of(), select, sql),
+                        new DefinitionStatement.CreateView(name, false, List.of(), select, sql, Map.of()),
                         searchPath,
                         context));
         return viewId;

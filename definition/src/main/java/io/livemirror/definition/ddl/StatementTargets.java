@@ -120,7 +120,8 @@ public final class StatementTargets {
                 addPolicy(policy.table(), policy.name());
             }
             case CreateIndex create -> addRelation(create.table(), create.columnNames());
-            case RenameView rename -> addRelation(rename.name(), List.of());
+            case DefinitionStatement.SetViewOptions alter -> addRelation(alter.name(), List.of());
+ case RenameView rename -> addRelation(rename.name(), List.of());
             case SetComment comment ->
                 addRelation(comment.name(), comment.columnName() == null ? List.of() : List.of(comment.columnName()));
             case SetQuota _, DefinitionStatement.CreateSnapshot _ -> {}

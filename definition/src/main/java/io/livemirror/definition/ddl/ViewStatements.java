@@ -1,5 +1,8 @@
 package io.livemirror.definition.ddl;
 
+import io.livemirror.definition.setting.Settings;
+import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
+import io.livemirror.sql.ast.DefinitionStatement.SetViewOptions;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.RowSecurity;
@@ -38,7 +41,9 @@ final class ViewStatements {
     /** Every node keeps the catalog on its heap. */
     private static final int MAX_TOTAL_TEXT_LENGTH = 8 << 20;
 
-    private ViewStatements() {}
+    private static final String PARTIAL_SOURCES_OPTION = "allow_partial_sources";
+
+ private ViewStatements() {}
 
     static CatalogChange compileCreate(
             CreateView create, SearchPath searchPath, EvaluationContext context, int creatorId) {
@@ -91,9 +96,36 @@ final class ViewStatements {
                 create.queryText(),
                 body.relationIds(),
                 catalog.features().hasLevel2() ? binding.withReferences(body.references()) : null);
-        editor.putView(view);
-        checkTotalLength(editor.getCatalog());
+        view = applyOptions(view, create.options(), catalog);
+ editor.putView(view);
+ checkTotalLength(editor.getCatalog());
         return view;
+    }
+
+    static CatalogChange compileOptions(SetViewOptions alter, SearchPath searchPath) {
+        return new CatalogChange("ALTER VIEW", (editor, notices) -> {
+            Catalog catalog = editor.getCatalog();
+            Relation relation = searchPath.findRelation(catalog, alter.name().schemaName(), alter.name().name());
+            if (relation == null) {
+                CatalogObjects.reportMissing(SqlState.UNDEFINED_TABLE, "relation", alter.name(), alter.ifExists(), notices);
+                return;
+            }
+            ViewDefinition view = catalog.views().get(CatalogObjects.requireKind(catalog, relation, ObjectKind.VIEW));
+            editor.putView(applyOptions(Objects.requireNonNull(view), alter.options(), catalog));
+        });
+    }
+
+    private static ViewDefinition applyOptions(ViewDefinition view, Map<String, String> options, Catalog catalog) {
+        for (String name : options.keySet()) {
+            if (!name.equals(PARTIAL_SOURCES_OPTION)) {
+                throw LivemirrorException.createUnsupported("the view option \"" + name + "\"");
+            }
+        }
+        if (options.isEmpty()) {
+            return view;
+        }
+        RequiredFeatures.requireLevel(catalog, 5, PARTIAL_SOURCES_OPTION);
+        return view.withPartialSources(Settings.parseBooleanOption(PARTIAL_SOURCES_OPTION, Objects.requireNonNull(options.get(PARTIAL_SOURCES_OPTION))));
     }
 
     /** Other views follow the rename, because their bindings refer to ids. */
@@ -114,14 +146,7 @@ final class ViewStatements {
             }
             ViewDefinition view = catalog.views().get(relationId);
             if (view != null) {
-                editor.putView(new ViewDefinition(
-                        relationId,
-                        view.schemaName(),
-                        rename.newName(),
-                        view.columnNames(),
-                        view.queryText(),
-                        view.referencedRelationIds(),
-                        view.binding()));
+                editor.putView(view.withName(rename.newName()));
             } else {
                 WritableTable table =
                         Objects.requireNonNull(catalog.getWorkspaces().tables().get(relationId));

@@ -63,8 +63,7 @@ final class RelationBinder {
                         .findFirst()
                         .map(ViewExpansion::getView)
                         .orElse(null),
-                context.openPolicies.contains(context.openViews.peekLast()),
-                false));
+                context.openPolicies.contains(context.openViews.peekLast())));
         List<Relation.Policy> policies = relation instanceof Relation.MirroredTable secured ? secured.policies() : null;
         ViewExpansion enclosingView = context.openViews.peekLast();
         ViewBinding.Reference reference = enclosingView == null || relation instanceof Relation.VirtualTable
@@ -191,9 +190,9 @@ final class RelationBinder {
         ViewExpansion expansion = new ViewExpansion(context, view);
         context.openViews.addLast(expansion);
         try {
-            int firstReadIndex = context.reads.size();
+            
             BoundQuery query = expansion.bindQuery();
-            FilteringTables.markReads(query, context.reads.subList(firstReadIndex, context.reads.size()));
+            
             List<NamedColumn> columns = NamedColumn.renameColumns(view.name(), query.columns(), view.columnNames());
             return new BoundQuery(
                     addBarrier(query.plan()),

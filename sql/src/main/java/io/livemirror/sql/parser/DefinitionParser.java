@@ -132,7 +132,7 @@ final class DefinitionParser {
             throw tokens.createUnsupportedClause("CREATE TABLE ...");
         }
         Token first = tokens.peekToken();
-        CreateView query = new CreateView(name, false, columnNames, selectParser.get(), tokens.getTextFrom(first));
+        CreateView query = new CreateView(name, false, columnNames, selectParser.get(), tokens.getTextFrom(first), Map.of());
         boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
         if (isMaterializedView && !withData) {
             throw tokens.createUnsupported("a materialized view WITH NO DATA");
@@ -172,8 +172,14 @@ final class DefinitionParser {
         ObjectKind kind = tokens.readEnum(ObjectKind.class);
         boolean ifExists = tokens.accept("if", "exists");
         QualifiedName name = tokens.readQualifiedName();
-        if (!tokens.accept("rename", "to")) {
-            throw tokens.createUnsupportedClause("ALTER VIEW ...");
+        if (kind == ObjectKind.VIEW && tokens.isAt("set", "(")) {
+            tokens.expect("set");
+            return new DefinitionStatement.SetViewOptions(name, ifExists, parseOptions());
+        } else if (kind == ObjectKind.VIEW && tokens.accept("reset")) {
+            Map<String, String> options = new LinkedHashMap<>();
+            tokens.readParenthesizedList(tokens::readLabel).forEach(option -> options.put(option, "false"));
+            return new DefinitionStatement.SetViewOptions(name, ifExists, options);
+        } else if (!tokens.accept("rename", "to")) { throw tokens.createUnsupportedClause("ALTER VIEW ...");
         }
         return new RenameView(kind, name, ifExists, tokens.readIdentifier());
     }
@@ -190,15 +196,16 @@ final class DefinitionParser {
     private DefinitionStatement parseCreateView(boolean orReplace) {
         QualifiedName name = tokens.readQualifiedName();
         List<String> columnNames = tokens.readOptionalColumnNames();
-        if (!tokens.accept("as")) {
-            throw tokens.createUnsupportedClause("CREATE VIEW ...");
+        Map<String, String> options = tokens.accept("with") ? parseOptions() : Map.of();
+ if (!tokens.accept("as")) {
+ throw tokens.createUnsupportedClause("CREATE VIEW ...");
         }
         Token first = tokens.peekToken();
         Statement.Select select = selectParser.get();
         if (!select.stalenessHints().isEmpty()) {
             throw tokens.createUnsupported("a max_staleness hint in a view");
         }
-        return new CreateView(name, orReplace, columnNames, select, tokens.getTextFrom(first));
+        return new CreateView(name, orReplace, columnNames, select, tokens.getTextFrom(first), options);
     }
 
     private DefinitionStatement parseCreateSource() {

@@ -9,18 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the referenced columns; empty for a query such as {@code SELECT count(*)}
  * @param enclosingView the view whose definition has the reference, and whose owner needs the privilege
  * @param isInPolicy whether the reference is in a row policy, which has the rights of whoever reads its table
- * @param isFiltering whether the relation's rows can hide other rows of an enclosing view
  */
 public record RelationRead(
         Relation relation,
         Set<String> columnNames,
         Relation.@Nullable View enclosingView,
-        boolean isInPolicy,
-        boolean isFiltering) {
-    public RelationRead markFiltering() {
-        return new RelationRead(relation, columnNames, enclosingView, isInPolicy, true);
-    }
-
+        boolean isInPolicy) {
     public boolean isThroughView() {
         return enclosingView != null;
     }

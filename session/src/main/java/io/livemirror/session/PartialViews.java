@@ -1,0 +1,89 @@
+package io.livemirror.session;
+
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.definition.security.Privileges;
+import io.livemirror.catalog.RoleRights;
+import io.livemirror.catalog.AccessControl;
+import io.livemirror.catalog.ViewDefinition;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.Catalog;
+import io.livemirror.sql.relation.Relation;
+import io.livemirror.sql.relation.RelationRead;
+/**
+ * Decides whether a query may read its views without some sources. Any rows can hide others in a view, as in NOT EXISTS or a
+ * threshold on a sum, so that needs SELECT on all of a view's tables, or its option {@code allow_partial_sources}.
+ *
+ * @param catalog has the definitions that the query reads, which a transaction or a named snapshot can keep
+ * @param roleCatalog has the current rights
+ */
+record PartialViews(List<RelationRead> reads, Catalog catalog, Catalog roleCatalog, RoleDefinition reader) {
+    void requirePermission() {
+        checkViews(null, reader);
+    }
+
+    /** Checks the views that {@code parent} names, or the query if that is null, for the role that chooses to omit sources. */
+    private void checkViews(Relation.@Nullable View parent, @Nullable RoleDefinition role) {
+        if (role != null && role.administrator()) {
+            return;
+        }
+        for (Relation relation : listRelations(parent)) {
+            if (relation instanceof Relation.View view) {
+                checkView(view, role);
+            }
+        }
+    }
+
+    private void checkView(Relation.View view, @Nullable RoleDefinition role) {
+        ViewDefinition definition = catalog.findView(view.schemaName(), view.name());
+        ViewDefinition current = definition == null ? null : roleCatalog.views().get(definition.id());
+        if (definition != null && current != null && definition.allowsPartialSources() && current.allowsPartialSources()) {
+            // The option stands for its owner's rights, so it opens no view that the owner could not read in part.
+            int ownerId = roleCatalog.getAccess().getOwnerId(current.id());
+            if (ownerId != AccessControl.SUPERUSERS_ID) {
+                checkViews(view, roleCatalog.roles().get(ownerId));
+            }
+        } else if (current != null && role != null && new RoleRights(roleCatalog, role).ownsRelation(current.id())) {
+            checkViews(view, role);
+        } else {
+            requireTableRights(view, role);
+        }
+    }
+
+    private void requireTableRights(Relation.View view, @Nullable RoleDefinition role) {
+        Set<Relation> relations = new HashSet<>();
+        collectRelations(view, relations);
+        List<Relation.MirroredTable> tables = relations.stream()
+                .filter(Relation.MirroredTable.class::isInstance)
+                .map(Relation.MirroredTable.class::cast)
+                .toList();
+        if (tables.stream().anyMatch(table -> !table.isWritable() && table.referenceSourceName() == null)
+                && (role == null || !tables.stream().allMatch(table -> Privileges.canReadWholeTable(role, roleCatalog, table.schema())))) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "snapshot_sources or excluded_sources could reveal what view \"%s\" hides; reset them, grant SELECT on the view's tables, or have its owner run ALTER VIEW ... SET (allow_partial_sources = true)"
+                            .formatted(view.name()));
+        }
+    }
+
+    private void collectRelations(Relation.View view, Set<Relation> relations) {
+        for (Relation relation : listRelations(view)) {
+            if (relations.add(relation) && relation instanceof Relation.View inner) {
+                collectRelations(inner, relations);
+            }
+        }
+    }
+
+    private List<Relation> listRelations(Relation.@Nullable View parent) {
+        return reads.stream()
+                .filter(read -> Objects.equals(read.enclosingView(), parent))
+                .map(RelationRead::relation)
+                .distinct()
+                .toList();
+    }
+}
