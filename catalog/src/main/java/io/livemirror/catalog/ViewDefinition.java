@@ -20,8 +20,8 @@ public record ViewDefinition(
         String queryText,
         List<Integer> referencedRelationIds,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewBinding binding,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowsPartialSources) {
- public ViewDefinition {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowsPartialSources) {
+    public ViewDefinition {
         columnNames = List.copyOf(columnNames);
         referencedRelationIds = List.copyOf(referencedRelationIds);
     }
@@ -36,7 +36,14 @@ public record ViewDefinition(
         this(id, schemaName, name, columnNames, queryText, referencedRelationIds, null);
     }
 
-    public ViewDefinition(int id, String schemaName, String name, List<String> columnNames, String queryText, List<Integer> referencedRelationIds, @Nullable ViewBinding binding) {
+    public ViewDefinition(
+            int id,
+            String schemaName,
+            String name,
+            List<String> columnNames,
+            String queryText,
+            List<Integer> referencedRelationIds,
+            @Nullable ViewBinding binding) {
         this(id, schemaName, name, columnNames, queryText, referencedRelationIds, binding, false);
     }
 
@@ -57,19 +64,23 @@ public record ViewDefinition(
     }
 
     public ViewDefinition withBinding(@Nullable ViewBinding newBinding) {
-        return new ViewDefinition(id, schemaName, name, columnNames, queryText, referencedRelationIds, newBinding, allowsPartialSources);
+        return new ViewDefinition(
+                id, schemaName, name, columnNames, queryText, referencedRelationIds, newBinding, allowsPartialSources);
     }
 
     /** Each of {@code relationIds} takes the place of the one at its index. */
     public ViewDefinition withReferencedRelationIds(List<Integer> relationIds) {
-        return new ViewDefinition(id, schemaName, name, columnNames, queryText, relationIds, binding, allowsPartialSources);
+        return new ViewDefinition(
+                id, schemaName, name, columnNames, queryText, relationIds, binding, allowsPartialSources);
     }
 
     public ViewDefinition withName(String newName) {
-        return new ViewDefinition(id, schemaName, newName, columnNames, queryText, referencedRelationIds, binding, allowsPartialSources);
+        return new ViewDefinition(
+                id, schemaName, newName, columnNames, queryText, referencedRelationIds, binding, allowsPartialSources);
     }
 
     public ViewDefinition withPartialSources(boolean isAllowed) {
-        return new ViewDefinition(id, schemaName, name, columnNames, queryText, referencedRelationIds, binding, isAllowed);
+        return new ViewDefinition(
+                id, schemaName, name, columnNames, queryText, referencedRelationIds, binding, isAllowed);
     }
 }

@@ -1,10 +1,12 @@
 package io.livemirror.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.schema.TableSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table that SQL statements write. No source's log knows it.
@@ -12,6 +14,8 @@ import java.util.stream.Stream;
  * @param storageId identifies the table from its creation, whereas its id can change until that commits
  * @param defaultExpressions by column id, the SQL of the defaults. A column's {@code defaultText} is only for rows that precede it.
  * @param viewId the hidden view that has the query of a materialized view, or 0
+ * @param snapshotMicros the oldest snapshot that a materialized view's last refresh has read, or {@link #NO_SNAPSHOT}; null if
+ *     it is unknown, as below feature level 5
  */
 public record WritableTable(
         String storageId,
@@ -19,7 +23,8 @@ public record WritableTable(
         Map<Integer, String> defaultExpressions,
         List<Index> indexes,
         int viewId,
-        List<TableFile> files) {
+        List<TableFile> files,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long snapshotMicros) {
     public static final String TEMPORARY_SCHEMA_NAME = "pg_temp";
 
     /** The schema of the hidden views. */
@@ -28,6 +33,9 @@ public record WritableTable(
     /** Each session numbers its temporary tables from here. */
     public static final int FIRST_TEMPORARY_ID = 200_000_000;
 
+    /** The {@code snapshotMicros} of a refresh that has read no mirrored rows, and so never becomes stale. */
+    public static final long NO_SNAPSHOT = Long.MAX_VALUE;
+
     /** An index stores nothing. A unique one is a constraint. */
     public record Index(String name, List<Integer> columnIds, boolean isUnique) {}
 
@@ -35,6 +43,16 @@ public record WritableTable(
         defaultExpressions = Map.copyOf(defaultExpressions);
         indexes = List.copyOf(indexes);
         files = List.copyOf(files);
+    }
+
+    public WritableTable(
+            String storageId,
+            TableDefinition definition,
+            Map<Integer, String> defaultExpressions,
+            List<Index> indexes,
+            int viewId,
+            List<TableFile> files) {
+        this(storageId, definition, defaultExpressions, indexes, viewId, files, null);
     }
 
     public TableSchema getSchema() {
@@ -104,18 +122,23 @@ public record WritableTable(
                                 .allMatch(id -> newDefinition.schema().findColumnIndex(id) >= 0))
                         .toList(),
                 viewId,
-                files);
+                files,
+                snapshotMicros);
     }
 
     public WritableTable withDefaultExpressions(Map<Integer, String> newDefaults) {
-        return new WritableTable(storageId, definition, newDefaults, indexes, viewId, files);
+        return new WritableTable(storageId, definition, newDefaults, indexes, viewId, files, snapshotMicros);
     }
 
     public WritableTable withIndexes(List<Index> newIndexes) {
-        return new WritableTable(storageId, definition, defaultExpressions, newIndexes, viewId, files);
+        return new WritableTable(storageId, definition, defaultExpressions, newIndexes, viewId, files, snapshotMicros);
     }
 
     public WritableTable withFiles(List<TableFile> newFiles) {
-        return new WritableTable(storageId, definition, defaultExpressions, indexes, viewId, newFiles);
+        return new WritableTable(storageId, definition, defaultExpressions, indexes, viewId, newFiles, snapshotMicros);
+    }
+
+    public WritableTable withSnapshot(@Nullable Long micros) {
+        return new WritableTable(storageId, definition, defaultExpressions, indexes, viewId, files, micros);
     }
 }

@@ -1,7 +1,7 @@
 package io.livemirror.objectstore;
 
-import io.livemirror.core.error.SqlState;
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.DetachedTransfers;
 import io.livemirror.core.io.DiskFile;
 import io.livemirror.core.io.IoClass;
@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.io.DirectBufferInputStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -347,13 +346,17 @@ final class S3Bucket implements AutoCloseable {
     List<ObjectStore.IncompleteUpload> listIncompleteUploads() throws IOException {
         try {
             // MinIO matches a prefix only if it is a whole key. Other programs can have uploads in the bucket.
-            return call("", () -> client
-                    .listMultipartUploadsPaginator(request -> request.bucket(settings.bucket()))
-                    .uploads()
-                    .stream()
-                    .filter(upload -> upload.key().startsWith(keyPrefix + "sources/") || upload.key().startsWith(keyPrefix + "workspaces/"))
-                    .<ObjectStore.IncompleteUpload>map(upload -> () -> abortUpload(upload))
-                    .toList());
+            return call(
+                    "",
+                    () ->
+                            client
+                                    .listMultipartUploadsPaginator(request -> request.bucket(settings.bucket()))
+                                    .uploads()
+                                    .stream()
+                                    .filter(upload -> upload.key().startsWith(keyPrefix + "sources/")
+                                            || upload.key().startsWith(keyPrefix + "workspaces/"))
+                                    .<ObjectStore.IncompleteUpload>map(upload -> () -> abortUpload(upload))
+                                    .toList());
         } catch (IOException e) {
             throwIfRefused(e, "s3:ListBucketMultipartUploads");
             throw e;
@@ -362,7 +365,8 @@ final class S3Bucket implements AutoCloseable {
 
     private static void throwIfRefused(IOException failure, String permission) {
         if (failure.getCause() instanceof S3Exception refusal
-                && List.of(HttpURLConnection.HTTP_FORBIDDEN, HttpURLConnection.HTTP_NOT_IMPLEMENTED).contains(refusal.statusCode())) {
+                && List.of(HttpURLConnection.HTTP_FORBIDDEN, HttpURLConnection.HTTP_NOT_IMPLEMENTED)
+                        .contains(refusal.statusCode())) {
             throw new LivemirrorException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "an incomplete upload can still hold deleted rows, because the object store refuses %s: %s"
@@ -373,8 +377,10 @@ final class S3Bucket implements AutoCloseable {
 
     private void abortUpload(MultipartUpload upload) throws IOException {
         try {
-            call(upload.key(), () -> client.abortMultipartUpload(request ->
-                    request.bucket(settings.bucket()).key(upload.key()).uploadId(upload.uploadId())));
+            call(
+                    upload.key(),
+                    () -> client.abortMultipartUpload(request ->
+                            request.bucket(settings.bucket()).key(upload.key()).uploadId(upload.uploadId())));
         } catch (IOException e) {
             throwIfRefused(e, "s3:AbortMultipartUpload");
             // An upload can end after the listing.

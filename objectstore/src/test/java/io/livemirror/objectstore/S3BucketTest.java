@@ -165,8 +165,8 @@ class S3BucketTest {
                         exchange.sendResponseHeaders(204, -1);
                     } else {
                         String upload = "<Upload><Key>sources/2/1-1.flush</Key><UploadId>7</UploadId></Upload>"
- + "<Upload><Key>other/sources/2/1-1.flush</Key><UploadId>8</UploadId></Upload>";
- // Like MinIO, it matches no prefix that is not a whole key.
+                                + "<Upload><Key>other/sources/2/1-1.flush</Key><UploadId>8</UploadId></Upload>";
+                        // Like MinIO, it matches no prefix that is not a whole key.
                         String response = "<Result>%s</Result>"
                                 .formatted(exchange.getRequestURI().getQuery().contains("prefix") ? "" : upload);
                         exchange.sendResponseHeaders(listingStatus.get(), response.length());
@@ -181,7 +181,8 @@ class S3BucketTest {
                 upload.deleteUpload();
             }
             listingStatus.set(403);
-            assertThatThrownBy(bucket::listIncompleteUploads).hasMessageContainingAll("incomplete upload", "s3:ListBucketMultipartUploads");
+            assertThatThrownBy(bucket::listIncompleteUploads)
+                    .hasMessageContainingAll("incomplete upload", "s3:ListBucketMultipartUploads");
         } finally {
             server.stop(0);
         }

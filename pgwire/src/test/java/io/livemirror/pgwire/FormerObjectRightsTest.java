@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction or a cursor has old definitions and the newest rights, which together must open nothing that neither did. */
@@ -218,13 +217,14 @@ class FormerObjectRightsTest extends ServerTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "TABLE customer",
-        "SELECT id FROM customer c WHERE NOT EXISTS (SELECT FROM opt_out o WHERE o.id = c.id)",
-        "SELECT id FROM staff WHERE id NOT IN (TABLE opt_out) AND id IN (TABLE customer)",
-        "SELECT id FROM staff WHERE id = (SELECT max(id) FROM customer)",
-        "WITH c AS MATERIALIZED (TABLE customer) SELECT sum(id) / nullif(sum(id), 0) FROM c GROUP BY id"
-    })
+    @ValueSource(
+            strings = {
+                "TABLE customer",
+                "SELECT id FROM customer c WHERE NOT EXISTS (SELECT FROM opt_out o WHERE o.id = c.id)",
+                "SELECT id FROM staff WHERE id NOT IN (TABLE opt_out) AND id IN (TABLE customer)",
+                "SELECT id FROM staff WHERE id = (SELECT max(id) FROM customer)",
+                "WITH c AS MATERIALIZED (TABLE customer) SELECT sum(id) / nullif(sum(id), 0) FROM c GROUP BY id"
+            })
     void excludedSourceTurnsOffNoFilterOfAView(String query) throws IOException {
         client.queryRows(
                 "CREATE TABLE customer (id int PRIMARY KEY); CREATE TABLE opt_out (id int PRIMARY KEY); CREATE SOURCE consent");
@@ -232,7 +232,8 @@ class FormerObjectRightsTest extends ServerTestBase {
         analyst.queryRows("SET snapshot_sources = consent; EXPLAIN TABLE selected; RESET snapshot_sources");
         analyst.queryRows("SET excluded_sources = consent");
         assertThat(analyst.queryError("TABLE selected")).startsWith("0A000").contains("allow_partial_sources");
-        client.queryRows("ALTER VIEW selected SET (allow_partial_sources = true); ALTER VIEW selected RENAME TO renamed");
+        client.queryRows(
+                "ALTER VIEW selected SET (allow_partial_sources = true); ALTER VIEW selected RENAME TO renamed");
         assertThat(analyst.queryRows("TABLE renamed")).isEmpty();
         client.queryRows("ALTER VIEW renamed RENAME TO selected; ALTER VIEW selected RESET (allow_partial_sources)");
         assertThat(analyst.queryError("TABLE selected")).startsWith("0A000");
@@ -261,10 +262,14 @@ class FormerObjectRightsTest extends ServerTestBase {
                 CREATE TABLE customer (id int PRIMARY KEY); CREATE SOURCE shard; CREATE VIEW masked AS TABLE customer;
                 CREATE VIEW opened WITH (allow_partial_sources = on) AS TABLE masked; CREATE VIEW above AS TABLE opened;
                 GRANT SELECT ON masked, opened, above, directory TO analyst""");
-        assertThat(analyst.queryError("ALTER VIEW masked SET (allow_partial_sources = true)")).startsWith("42501");
-        assertThat(client.queryError("ALTER VIEW masked SET (allow_partial_sources = maybe)")).startsWith("22023");
-        assertThat(client.queryError("ALTER VIEW masked SET (security_invoker = true)")).startsWith("0A000");
-        assertThat(client.queryError("ALTER VIEW customer SET (allow_partial_sources)")).startsWith("42809");
+        assertThat(analyst.queryError("ALTER VIEW masked SET (allow_partial_sources = true)"))
+                .startsWith("42501");
+        assertThat(client.queryError("ALTER VIEW masked SET (allow_partial_sources = maybe)"))
+                .startsWith("22023");
+        assertThat(client.queryError("ALTER VIEW masked SET (security_invoker = true)"))
+                .startsWith("0A000");
+        assertThat(client.queryError("ALTER VIEW customer SET (allow_partial_sources)"))
+                .startsWith("42809");
         analyst.queryRows("""
                 CREATE VIEW reports.wrapper WITH (allow_partial_sources) AS TABLE masked; CREATE VIEW reports.own AS TABLE opened;
                 SET excluded_sources = shard""");

@@ -1,8 +1,8 @@
 package io.livemirror.pgwire;
 
-import io.livemirror.catalog.RoleDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
 import java.util.List;
@@ -140,7 +140,8 @@ class SettingsTest extends ServerTestBase {
                 "ALTER ROLE livemirror SET livemirror.max_staleness = '1ms'")) {
             assertThat(client.queryError(statement)).startsWith("42704").contains("reserved");
         }
-        assertThat(client.queryRows("SET app.max_staleness = 'x'; SHOW app.max_staleness")).containsExactly("x");
+        assertThat(client.queryRows("SET app.max_staleness = 'x'; SHOW app.max_staleness"))
+                .containsExactly("x");
     }
 
     @Test
@@ -148,8 +149,14 @@ class SettingsTest extends ServerTestBase {
         client.queryRows("CREATE USER ana");
         server.catalogService.update(editor -> {
             RoleDefinition role = editor.getCatalog().findRole("ana");
-            editor.putRole(new RoleDefinition(role.id(), role.name(), false, true, null,
-                    Map.of("livemirror.max_staleness", "50ms", "livemirror.other", "1"), role.grants()));
+            editor.putRole(new RoleDefinition(
+                    role.id(),
+                    role.name(),
+                    false,
+                    true,
+                    null,
+                    Map.of("livemirror.max_staleness", "50ms", "livemirror.other", "1"),
+                    role.grants()));
         });
         try (WireClient ana = server.connect("ana")) {
             assertThat(ana.queryRows("SHOW max_staleness")).containsExactly("50ms");
@@ -172,7 +179,10 @@ class SettingsTest extends ServerTestBase {
                 "/* + max_staleness(50ms) */",
                 "/* max_staleness(50ms) */",
                 "--+ max_staleness(50ms)\n")) {
-            assertThat(client.queryError("SELECT " + hint + " 1")).as(hint).startsWith("42601").contains("max_staleness(50ms)");
+            assertThat(client.queryError("SELECT " + hint + " 1"))
+                    .as(hint)
+                    .startsWith("42601")
+                    .contains("max_staleness(50ms)");
         }
         for (String comment : List.of(
                 "/*+ SeqScan(t) Leading((a b) c), max_staleness(1s) */",

@@ -1,8 +1,8 @@
 package io.livemirror.session;
 
-import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.relation.Relation.Column;

@@ -1,20 +1,21 @@
 package io.livemirror.session;
 
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.livemirror.core.error.SqlState;
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.definition.security.Privileges;
-import io.livemirror.catalog.RoleRights;
 import io.livemirror.catalog.AccessControl;
-import io.livemirror.catalog.ViewDefinition;
-import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.RoleDefinition;
+import io.livemirror.catalog.RoleRights;
+import io.livemirror.catalog.ViewDefinition;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
+import io.livemirror.definition.security.Privileges;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides whether a query may read its views without some sources. Any rows can hide others in a view, as in NOT EXISTS or a
  * threshold on a sum, so that needs SELECT on all of a view's tables, or its option {@code allow_partial_sources}.
@@ -42,7 +43,10 @@ record PartialViews(List<RelationRead> reads, Catalog catalog, Catalog roleCatal
     private void checkView(Relation.View view, @Nullable RoleDefinition role) {
         ViewDefinition definition = catalog.findView(view.schemaName(), view.name());
         ViewDefinition current = definition == null ? null : roleCatalog.views().get(definition.id());
-        if (definition != null && current != null && definition.allowsPartialSources() && current.allowsPartialSources()) {
+        if (definition != null
+                && current != null
+                && definition.allowsPartialSources()
+                && current.allowsPartialSources()) {
             // The option stands for its owner's rights, so it opens no view that the owner could not read in part.
             int ownerId = roleCatalog.getAccess().getOwnerId(current.id());
             if (ownerId != AccessControl.SUPERUSERS_ID) {
@@ -63,7 +67,9 @@ record PartialViews(List<RelationRead> reads, Catalog catalog, Catalog roleCatal
                 .map(Relation.MirroredTable.class::cast)
                 .toList();
         if (tables.stream().anyMatch(table -> !table.isWritable() && table.referenceSourceName() == null)
-                && (role == null || !tables.stream().allMatch(table -> Privileges.canReadWholeTable(role, roleCatalog, table.schema())))) {
+                && (role == null
+                        || !tables.stream()
+                                .allMatch(table -> Privileges.canReadWholeTable(role, roleCatalog, table.schema())))) {
             throw new LivemirrorException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "snapshot_sources or excluded_sources could reveal what view \"%s\" hides; reset them, grant SELECT on the view's tables, or have its owner run ALTER VIEW ... SET (allow_partial_sources = true)"

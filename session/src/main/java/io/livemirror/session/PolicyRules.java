@@ -23,8 +23,8 @@ final class PolicyRules {
             Catalog catalog,
             SessionSettings settings,
             Predicate<TableSchema> canReadWholeTable,
- PartialViews partialViews) {
- Set<Relation> policyViews = new HashSet<>();
+            PartialViews partialViews) {
+        Set<Relation> policyViews = new HashSet<>();
         for (RelationRead read : reads) {
             boolean isForPolicy =
                     read.isInPolicy() || (!policyViews.isEmpty() && policyViews.contains(read.enclosingView()));

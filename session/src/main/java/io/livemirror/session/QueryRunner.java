@@ -321,7 +321,12 @@ final class QueryRunner {
                 transactionCatalog,
                 base,
                 roleCatalog);
-        PolicyRules.checkSettings(query.reads(), catalog, state.settings, this::canReadWholeTable, new PartialViews(query.reads(), catalog, roleCatalog, state.getCurrentRole()));
+        PolicyRules.checkSettings(
+                query.reads(),
+                catalog,
+                state.settings,
+                this::canReadWholeTable,
+                new PartialViews(query.reads(), catalog, roleCatalog, state.getCurrentRole()));
         state.transaction.requireFirstDefinitions(query.reads(), committed);
         if (conflict != null
                 && (!listWritableTables(query, catalog).isEmpty() || !readsSameRelations(query, catalog, committed))) {
@@ -491,6 +496,16 @@ final class QueryRunner {
                     "reading a writable table with as_of_timestamp or through Trino");
         }
         requireReferenceSources(plan);
+        if (options.hasStalenessLimit()) {
+            // An internal query, such as the check of a unique key, returns no row of a table that it names.
+            ViewSnapshots.requireFreshViews(
+                    plan.query.reads().stream()
+                            .filter(read -> checksPrivileges || read.isThroughView())
+                            .toList(),
+                    plan.catalog,
+                    options.maxStalenessMicros(),
+                    state.service.environment.watermarks());
+        }
         KnownEnums.requireSameStagedLabels(
                 plan.catalog, plan.query.reads(), state.settings.getValue(Settings.SNAPSHOT_SOURCES));
         Transaction transaction = state.transaction;

@@ -1,6 +1,5 @@
 package io.livemirror.session;
 
-import java.util.TreeMap;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.catalog.RoleRights;
@@ -14,6 +13,7 @@ import io.livemirror.definition.setting.Settings;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one session share: its role, settings, transaction, named objects and client. */

@@ -61,6 +61,7 @@ final class TableWrite implements AutoCloseable {
     private long bufferedBytes;
     private long changedRowCount;
     private boolean deletesAllRows;
+    private @Nullable Long snapshotMicros;
 
     /** The size of the files that this statement removes or rewrites. */
     private long replacedBytes;
@@ -71,6 +72,7 @@ final class TableWrite implements AutoCloseable {
         this.privileges = privileges;
         defaultExpressions = target.defaultExpressions();
         table = RowChange.reloadNamedTable(catalog, target);
+        snapshotMicros = table.snapshotMicros();
         writer = state.transaction.tables.createWriter(table, byteCount -> {
             if (byteCount > replacedBytes && RowChange.isSubjectToQuota(privileges)) {
                 catalog.getWorkspaces().checkQuota(target.getSchema().schemaName(), byteCount - replacedBytes);
@@ -101,6 +103,13 @@ final class TableWrite implements AutoCloseable {
     void deleteAllRows() {
         deletesAllRows = true;
         replacedBytes = TableFile.sumBytes(table.files());
+    }
+
+    /** Makes the result of {@code execution} the only rows of a materialized view. */
+    void storeResult(QueryRunner.Execution execution) {
+        deleteAllRows();
+        snapshotMicros = ViewSnapshots.findOldestSnapshot(execution);
+        insertRows(execution.rows(), table.getSchema().columns());
     }
 
     void insertRows(RowSource rows, List<ColumnSchema> columns) {
@@ -205,7 +214,8 @@ final class TableWrite implements AutoCloseable {
     private void addChange(List<TableFile> files, boolean isExclusive) {
         state.transaction.addDefinition(
                 new CatalogChange(
-                        "the write", new RowChange(table, files, isExclusive, state.getAuthorization(), privileges)),
+                        "the write",
+                        new RowChange(table, files, snapshotMicros, isExclusive, state.getAuthorization(), privileges)),
                 state::sendNotice);
     }
 

@@ -92,22 +92,23 @@ record ViewRefresh(SessionState state, WritableTable table) {
                     .toList();
             if (types.equals(
                     table.getSchema().columns().stream().map(ColumnSchema::type).toList())) {
-                replaceRows(catalog, table, rows);
+                replaceRows(catalog, table, execution);
                 return;
             }
             // The view has followed a source's migration, and a cast to the former types could change values.
             replaceRows(catalog, table, null);
             state.transaction.addDefinition(ResultColumns.compileTypeChange(table, types), state::sendNotice);
             Catalog retyped = state.transaction.getNewestCatalog();
-            replaceRows(retyped, Objects.requireNonNull(retyped.getWorkspaces().findVersion(table)), rows);
+            replaceRows(retyped, Objects.requireNonNull(retyped.getWorkspaces().findVersion(table)), execution);
         }
     }
 
-    private void replaceRows(Catalog catalog, WritableTable target, @Nullable RowSource rows) {
+    private void replaceRows(Catalog catalog, WritableTable target, QueryRunner.@Nullable Execution execution) {
         try (TableWrite write = new TableWrite(state, catalog, target, PRIVILEGES)) {
-            write.deleteAllRows();
-            if (rows != null) {
-                write.insertRows(rows, target.getSchema().columns());
+            if (execution == null) {
+                write.deleteAllRows();
+            } else {
+                write.storeResult(execution);
             }
             write.finishWrite();
         }

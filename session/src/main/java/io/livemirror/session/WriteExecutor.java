@@ -200,7 +200,11 @@ final class WriteExecutor {
             state.transaction.addDefinition(change, state::sendNotice);
             state.transaction.interruptDefinitions();
             try (TableWrite write = new TableWrite(state, state.transaction.getNewestCatalog(), table, Set.of())) {
-                write.insertRows(rows, table.getSchema().columns());
+                if (table.isMaterializedView()) {
+                    write.storeResult(execution);
+                } else {
+                    write.insertRows(rows, table.getSchema().columns());
+                }
                 return "SELECT " + write.finishWrite();
             }
         }

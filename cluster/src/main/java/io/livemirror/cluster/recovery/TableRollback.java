@@ -42,7 +42,7 @@ record TableRollback(CatalogEditor editor, Catalog copy, Set<String> storedKeys,
                 schemasByCopiedId.put(copied.storageId(), table.getSchema());
             }
             if (copied == null && !table.files().isEmpty()) {
-                editor.putWritableTable(table.withFiles(List.of()));
+                editor.putWritableTable(table.withFiles(List.of()).withSnapshot(null));
                 reportTable(table, "followed the copy, and is now empty");
             } else if (copied != null
                     && !listKeys(copied).equals(listKeys(table))
@@ -93,7 +93,8 @@ record TableRollback(CatalogEditor editor, Catalog copy, Set<String> storedKeys,
                 restored.defaultExpressions(),
                 restored.indexes(),
                 restored.viewId(),
-                restored.files()));
+                restored.files(),
+                copied.snapshotMicros()));
         reportTable(table, "has the rows of the copy. Its later changes are lost");
         String laterNames = formatMissingColumns(table.getSchema(), copied.getSchema());
         if (!laterNames.isEmpty() && !copied.files().isEmpty()) {

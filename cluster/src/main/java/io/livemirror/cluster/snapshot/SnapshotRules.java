@@ -311,7 +311,7 @@ public final class SnapshotRules {
                 .name();
     }
 
-    private static String formatMillis(long micros) {
+    public static String formatMillis(long micros) {
         return BigDecimal.valueOf(micros, 3).stripTrailingZeros().toPlainString() + "ms";
     }
 

@@ -122,7 +122,7 @@ public final class DefinitionCompiler {
             case RenameView rename ->
                 ViewStatements.compileRename(rename, "ALTER " + rename.kind().formatKeywords(), searchPath);
             case DefinitionStatement.SetViewOptions alter -> ViewStatements.compileOptions(alter, searchPath);
- case CreateIndex create -> IndexStatements.compileCreate(create, searchPath);
+            case CreateIndex create -> IndexStatements.compileCreate(create, searchPath);
             case SetComment comment -> CommentStatement.compileComment(comment, searchPath);
             case DefinitionStatement.CreateSnapshot create -> SnapshotStatements.compileCreate(create, context);
             case DefinitionStatement.PolicyStatement policy ->

@@ -68,7 +68,7 @@ final class DefinitionPermissions {
                 requireCreation(table.create().query().name(), table.create().isTemporary());
             case AlterTable alter -> requireOwnership(alter.name(), false);
             case DefinitionStatement.SetViewOptions alter -> requireOwnership(alter.name(), false);
- case RenameView rename -> requireOwnership(rename.name(), false);
+            case RenameView rename -> requireOwnership(rename.name(), false);
             case CreateIndex create -> requireOwnership(create.table(), false);
             case DefinitionStatement.PolicyStatement policy -> {
                 requireOwnership(policy.table(), false);

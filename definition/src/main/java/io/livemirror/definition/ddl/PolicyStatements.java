@@ -1,6 +1,5 @@
 package io.livemirror.definition.ddl;
 
-import java.util.Map;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.RoleDefinition;
@@ -17,6 +16,7 @@ import io.livemirror.sql.ast.Statement;
 import io.livemirror.sql.parser.SqlParser;
 import io.livemirror.sql.relation.Relation;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 

@@ -88,7 +88,9 @@ public final class RoleStatements {
             if (setting == null) {
                 settings.clear();
             } else if (value == null) {
-                settings.keySet().removeIf(key -> setting.equals(Settings.findStoredSetting(key)) || key.equals(setting.getKey()));
+                settings.keySet()
+                        .removeIf(
+                                key -> setting.equals(Settings.findStoredSetting(key)) || key.equals(setting.getKey()));
             } else {
                 settings.put(setting.getKey(), value);
             }

@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives the writable {@code table} the files {@code newFiles} instead of its own.
  *
+ * @param snapshotMicros the table's {@link WritableTable#snapshotMicros} after the change
  * @param isExclusive whether it depends on the table's other rows. Otherwise it removes only files of its own transaction, and
  *     commutes with the changes of others.
  */
 public record RowChange(
         WritableTable table,
         List<TableFile> newFiles,
+        @Nullable Long snapshotMicros,
         boolean isExclusive,
         Authorization authorization,
         Set<Grant.Privilege> privileges)
@@ -77,7 +79,8 @@ public record RowChange(
         requirePrivileges(
                 new RoleRights(catalog, authorization.reloadRoles(catalog).currentRole()), current, privileges);
         editor.putWritableTable(
-                current.withFiles(current.files().equals(table.files()) ? newFiles : combineFiles(current.files())));
+                current.withFiles(current.files().equals(table.files()) ? newFiles : combineFiles(current.files()))
+                        .withSnapshot(catalog.features().hasLevel5() ? snapshotMicros : null));
         long addedBytes = TableFile.sumBytes(newFiles) - TableFile.sumBytes(table.files());
         if (addedBytes > 0 && isSubjectToQuota(privileges)) {
             catalog.getWorkspaces().checkQuota(current.getSchema().schemaName(), addedBytes);
@@ -97,12 +100,19 @@ public record RowChange(
 
     /** Returns one change with the effect of this one and then {@code next}, or null if that does not continue this one. */
     public @Nullable RowChange tryAppend(RowChange next) {
-        if (!next.table.equals(table.withFiles(newFiles)) || !next.authorization.equals(authorization)) {
+        if (!next.table.equals(table.withFiles(newFiles).withSnapshot(snapshotMicros))
+                || !next.authorization.equals(authorization)) {
             return null;
         }
         Set<Grant.Privilege> allPrivileges = new HashSet<>(privileges);
         allPrivileges.addAll(next.privileges);
-        return new RowChange(table, next.newFiles, isExclusive || next.isExclusive, authorization, allPrivileges);
+        return new RowChange(
+                table,
+                next.newFiles,
+                next.snapshotMicros,
+                isExclusive || next.isExclusive,
+                authorization,
+                allPrivileges);
     }
 
     private List<TableFile> combineFiles(List<TableFile> currentFiles) {

@@ -121,7 +121,7 @@ public final class StatementTargets {
             }
             case CreateIndex create -> addRelation(create.table(), create.columnNames());
             case DefinitionStatement.SetViewOptions alter -> addRelation(alter.name(), List.of());
- case RenameView rename -> addRelation(rename.name(), List.of());
+            case RenameView rename -> addRelation(rename.name(), List.of());
             case SetComment comment ->
                 addRelation(comment.name(), comment.columnName() == null ? List.of() : List.of(comment.columnName()));
             case SetQuota _, DefinitionStatement.CreateSnapshot _ -> {}

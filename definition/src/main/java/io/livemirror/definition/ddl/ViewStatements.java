@@ -1,8 +1,5 @@
 package io.livemirror.definition.ddl;
 
-import io.livemirror.definition.setting.Settings;
-import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
-import io.livemirror.sql.ast.DefinitionStatement.SetViewOptions;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.RowSecurity;
@@ -18,12 +15,15 @@ import io.livemirror.core.type.TypeKind;
 import io.livemirror.definition.relation.CatalogLookup;
 import io.livemirror.definition.relation.SearchPath;
 import io.livemirror.definition.relation.ViewBindings;
+import io.livemirror.definition.setting.Settings;
 import io.livemirror.execution.expression.EvaluationContext;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.sql.ast.DefinitionStatement.CreateView;
+import io.livemirror.sql.ast.DefinitionStatement.ObjectKind;
 import io.livemirror.sql.ast.DefinitionStatement.RenameView;
+import io.livemirror.sql.ast.DefinitionStatement.SetViewOptions;
 import io.livemirror.sql.planner.PlannedQuery;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.Relation.Column;
@@ -43,7 +43,7 @@ final class ViewStatements {
 
     private static final String PARTIAL_SOURCES_OPTION = "allow_partial_sources";
 
- private ViewStatements() {}
+    private ViewStatements() {}
 
     static CatalogChange compileCreate(
             CreateView create, SearchPath searchPath, EvaluationContext context, int creatorId) {
@@ -97,17 +97,19 @@ final class ViewStatements {
                 body.relationIds(),
                 catalog.features().hasLevel2() ? binding.withReferences(body.references()) : null);
         view = applyOptions(view, create.options(), catalog);
- editor.putView(view);
- checkTotalLength(editor.getCatalog());
+        editor.putView(view);
+        checkTotalLength(editor.getCatalog());
         return view;
     }
 
     static CatalogChange compileOptions(SetViewOptions alter, SearchPath searchPath) {
         return new CatalogChange("ALTER VIEW", (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
-            Relation relation = searchPath.findRelation(catalog, alter.name().schemaName(), alter.name().name());
+            Relation relation = searchPath.findRelation(
+                    catalog, alter.name().schemaName(), alter.name().name());
             if (relation == null) {
-                CatalogObjects.reportMissing(SqlState.UNDEFINED_TABLE, "relation", alter.name(), alter.ifExists(), notices);
+                CatalogObjects.reportMissing(
+                        SqlState.UNDEFINED_TABLE, "relation", alter.name(), alter.ifExists(), notices);
                 return;
             }
             ViewDefinition view = catalog.views().get(CatalogObjects.requireKind(catalog, relation, ObjectKind.VIEW));
@@ -125,7 +127,8 @@ final class ViewStatements {
             return view;
         }
         RequiredFeatures.requireLevel(catalog, 5, PARTIAL_SOURCES_OPTION);
-        return view.withPartialSources(Settings.parseBooleanOption(PARTIAL_SOURCES_OPTION, Objects.requireNonNull(options.get(PARTIAL_SOURCES_OPTION))));
+        return view.withPartialSources(Settings.parseBooleanOption(
+                PARTIAL_SOURCES_OPTION, Objects.requireNonNull(options.get(PARTIAL_SOURCES_OPTION))));
     }
 
     /** Other views follow the rename, because their bindings refer to ids. */

@@ -1,10 +1,10 @@
 package io.livemirror.definition.setting;
 
-import io.livemirror.core.error.SqlState;
 import static io.livemirror.definition.setting.Setting.Flag.READ_ONLY;
 import static io.livemirror.definition.setting.Setting.Flag.REPORTED;
 
 import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.function.PostgresNames;
 import io.livemirror.sql.distribution.Distributor;
 import java.time.ZoneOffset;

@@ -1,9 +1,5 @@
 package io.livemirror.distribution.postgres;
 
-import java.nio.charset.StandardCharsets;
-import java.io.ByteArrayOutputStream;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyManager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +7,9 @@ import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestTools;
 import io.livemirror.distribution.fixture.Waits;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -30,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PGobject;
 
 /** Enums, arrays, citext, money, network addresses, collations and opaque types give the source's answers, or 0A000. */
@@ -254,7 +254,8 @@ class SourceTypesTest extends MirrorTestBase {
 
     @Test
     void binaryCopyRefusesAnOpaqueColumn() throws Exception {
-        shard.execute("CREATE TABLE locker (id int PRIMARY KEY, location point); INSERT INTO locker VALUES (1, '(4.8357,45.7641)')");
+        shard.execute(
+                "CREATE TABLE locker (id int PRIMARY KEY, location point); INSERT INTO locker VALUES (1, '(4.8357,45.7641)')");
         mirrorOrders();
         try (Connection connection = cluster.connect(1)) {
             CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();

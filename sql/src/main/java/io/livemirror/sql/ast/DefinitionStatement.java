@@ -159,10 +159,18 @@ public sealed interface DefinitionStatement extends Statement {
      * @param columnNames replace the first names of the query's columns
      * @param queryText the text to store in the catalog
      */
-    record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, Select select, String queryText, Map<String, String> options) implements DefinitionStatement {}
+    record CreateView(
+            QualifiedName name,
+            boolean orReplace,
+            List<String> columnNames,
+            Select select,
+            String queryText,
+            Map<String, String> options)
+            implements DefinitionStatement {}
 
     /** ALTER VIEW ... SET or RESET. */
-    record SetViewOptions(QualifiedName name, boolean ifExists, Map<String, String> options) implements DefinitionStatement {}
+    record SetViewOptions(QualifiedName name, boolean ifExists, Map<String, String> options)
+            implements DefinitionStatement {}
 
     /** {@code ownerName} is the role of AUTHORIZATION. */
     record CreateSchema(

@@ -190,9 +190,9 @@ final class RelationBinder {
         ViewExpansion expansion = new ViewExpansion(context, view);
         context.openViews.addLast(expansion);
         try {
-            
+
             BoundQuery query = expansion.bindQuery();
-            
+
             List<NamedColumn> columns = NamedColumn.renameColumns(view.name(), query.columns(), view.columnNames());
             return new BoundQuery(
                     addBarrier(query.plan()),

@@ -132,7 +132,8 @@ final class DefinitionParser {
             throw tokens.createUnsupportedClause("CREATE TABLE ...");
         }
         Token first = tokens.peekToken();
-        CreateView query = new CreateView(name, false, columnNames, selectParser.get(), tokens.getTextFrom(first), Map.of());
+        CreateView query =
+                new CreateView(name, false, columnNames, selectParser.get(), tokens.getTextFrom(first), Map.of());
         boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
         if (isMaterializedView && !withData) {
             throw tokens.createUnsupported("a materialized view WITH NO DATA");
@@ -179,7 +180,8 @@ final class DefinitionParser {
             Map<String, String> options = new LinkedHashMap<>();
             tokens.readParenthesizedList(tokens::readLabel).forEach(option -> options.put(option, "false"));
             return new DefinitionStatement.SetViewOptions(name, ifExists, options);
-        } else if (!tokens.accept("rename", "to")) { throw tokens.createUnsupportedClause("ALTER VIEW ...");
+        } else if (!tokens.accept("rename", "to")) {
+            throw tokens.createUnsupportedClause("ALTER VIEW ...");
         }
         return new RenameView(kind, name, ifExists, tokens.readIdentifier());
     }
@@ -197,8 +199,8 @@ final class DefinitionParser {
         QualifiedName name = tokens.readQualifiedName();
         List<String> columnNames = tokens.readOptionalColumnNames();
         Map<String, String> options = tokens.accept("with") ? parseOptions() : Map.of();
- if (!tokens.accept("as")) {
- throw tokens.createUnsupportedClause("CREATE VIEW ...");
+        if (!tokens.accept("as")) {
+            throw tokens.createUnsupportedClause("CREATE VIEW ...");
         }
         Token first = tokens.peekToken();
         Statement.Select select = selectParser.get();

@@ -1,17 +1,20 @@
 package io.livemirror.sql.parser;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Set;
-import java.util.Locale;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** Parses the comments that start with a plus sign. An ignored hint would let a query run without its limit, so an unknown one is an error. */
 final class Hints {
     private static final String STALENESS_NAME = "max_staleness";
     private static final Pattern HINT = Pattern.compile("(\\w++)\\s*+(?:\\(([^()]*+)\\))?");
-    private static final Pattern LINE_COMMENT_HINT = Pattern.compile("--\\s*+\\+\\s*+max_staleness\\b", Pattern.CASE_INSENSITIVE);
-    private static final Pattern BLOCK_COMMENT_HINT = Pattern.compile("/\\*[\\s+*!]*+max_staleness\\s*+\\(", Pattern.CASE_INSENSITIVE);
+    private static final Pattern LINE_COMMENT_HINT =
+            Pattern.compile("--\\s*+\\+\\s*+max_staleness\\b", Pattern.CASE_INSENSITIVE);
+    private static final Pattern BLOCK_COMMENT_HINT =
+            Pattern.compile("/\\*[\\s+*!]*+max_staleness\\s*+\\(", Pattern.CASE_INSENSITIVE);
     /** The hints of pg_hint_plan that choose a plan, and so change no answer. */
     private static final Set<String> PLAN_HINT_NAMES = Keywords.splitWords("""
             seqscan tidscan indexscan indexonlyscan bitmapscan indexscanregexp indexonlyscanregexp bitmapscanregexp noseqscan
@@ -40,7 +43,8 @@ final class Hints {
             if (PLAN_HINT_NAMES.contains(name)) {
                 start = skipArguments(comment, matcher.end(1));
             } else if (!name.equals(STALENESS_NAME)) {
-                throw tokens.createSyntaxError("unrecognized hint \"%s\": expected the form max_staleness(50ms)".formatted(matcher.group(1)));
+                throw tokens.createSyntaxError(
+                        "unrecognized hint \"%s\": expected the form max_staleness(50ms)".formatted(matcher.group(1)));
             } else if (matcher.group(2) == null) {
                 throw tokens.createSyntaxError("invalid hint: expected the form max_staleness(50ms)");
             } else {

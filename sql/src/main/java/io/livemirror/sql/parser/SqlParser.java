@@ -21,8 +21,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Parses scripts of statements in PostgreSQL's dialect. Errors carry a SQLSTATE and a position in the script. */
 public final class SqlParser {

@@ -11,10 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param isInPolicy whether the reference is in a row policy, which has the rights of whoever reads its table
  */
 public record RelationRead(
-        Relation relation,
-        Set<String> columnNames,
-        Relation.@Nullable View enclosingView,
-        boolean isInPolicy) {
+        Relation relation, Set<String> columnNames, Relation.@Nullable View enclosingView, boolean isInPolicy) {
     public boolean isThroughView() {
         return enclosingView != null;
     }
