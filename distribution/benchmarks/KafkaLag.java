@@ -61,7 +61,7 @@ final class KafkaLag {
         producer.flush();
         Statement mirror = DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + arguments[1] + "/livemirror?user=livemirror")
                 .createStatement();
-        mirror.execute("CREATE SOURCE bench FROM KAFKA 'kafka://" + arguments[0] + "/bench?connect.url=none'");
+        mirror.execute("CREATE SOURCE bench FROM KAFKA 'kafka://" + arguments[0] + "/bench?connect.url=none' WITH (accept_lossy_records = true)");
         long startMicros = readClockMicros();
         commitMicros = LongStream.range(0, (long) (transactionRate * (warmUpSeconds + Integer.parseInt(arguments[4]))))
                 .map(index -> startMicros + (long) (index * 1e6 / transactionRate)).toArray();

@@ -68,7 +68,7 @@ class KafkaServers:
         self.write_properties("worker", worker_settings)
         for source in options.kafka_source_names:
             server = database_servers[source]
-            server.source_clause = f"FROM KAFKA 'kafka://{address}/{source}?connect.url={self.connect_url}'"
+            server.source_clause = f"FROM KAFKA 'kafka://{address}/{source}?connect.url={self.connect_url}' WITH (accept_lossy_records = true)"
             if "mysql" in source:
                 with server.open_connection() as connection:
                     connection.fetch_rows(HEARTBEAT_TABLE_SQL)

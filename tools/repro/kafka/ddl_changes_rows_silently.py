@@ -61,7 +61,7 @@ def main() -> tuple[bool, str]:
 
         start_broker(cleanup, cluster.temporary_directory, port)
         start_debezium(cleanup, cluster.temporary_directory, port, database)
-        wait_until(lambda: cluster.execute(f"CREATE SOURCE shop FROM KAFKA 'kafka://127.0.0.1:{port}/shop?connect.url=http://127.0.0.1:{port + 2}'"), "the topics exist", 180)
+        wait_until(lambda: cluster.execute(f"CREATE SOURCE shop FROM KAFKA 'kafka://127.0.0.1:{port}/shop?connect.url=http://127.0.0.1:{port + 2}' WITH (accept_lossy_records = true)"), "the topics exist", 180)
         wait_for_marker(1)
         if "--control" not in sys.argv:
             database.execute_sql(*STATEMENTS_BY_TABLE.values())

@@ -68,7 +68,7 @@ def main() -> tuple[bool, str]:
             send_record(producer, "transaction", {}, {}, boundary | {"status": "BEGIN"})
             send_row(producer, "event", number, get_micros(), boundary["id"])
             send_record(producer, "transaction", {}, {}, boundary | {"status": "END"})
-        cluster.execute(f"CREATE SOURCE shop FROM KAFKA 'kafka://127.0.0.1:{port}/shop?connect.url=none'")
+        cluster.execute(f"CREATE SOURCE shop FROM KAFKA 'kafka://127.0.0.1:{port}/shop?connect.url=none' WITH (accept_lossy_records = true)")
         wait_until(lambda: cluster.execute("SELECT count(*) FROM event").rows == [("30",)], "the load has ended")
         try:
             rows = cluster.execute("SELECT id FROM item ORDER BY id").rows

@@ -115,7 +115,7 @@ class Workload:
             case.start_connector()
             case.wait_for_stream()
             url = self.kafka.format_url(case.name)
-            self.cluster.execute_sql(1, f"CREATE SOURCE {case.name} FROM KAFKA '{url.split('?')[0] if self.earlier_launcher else url}' {case.source_options}")
+            self.cluster.execute_sql(1, f"CREATE SOURCE {case.name} FROM KAFKA '{url.split('?')[0] if self.earlier_launcher else url}' {case.format_source_options(bool(self.earlier_launcher))}")
 
     def upgrade_kafka_sources(self, cluster: FeatureCluster) -> None:
         """Perform the steps that CHANGELOG.md lists for a Kafka source of release 0.5.0."""

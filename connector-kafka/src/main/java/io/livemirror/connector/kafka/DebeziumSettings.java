@@ -56,6 +56,10 @@ record DebeziumSettings(Map<String, String> values) {
         return values.getOrDefault(name, "");
     }
 
+    boolean isMysql() {
+        return getValue("connector.class").contains("MySql");
+    }
+
     boolean omitsUnknownTypes() {
         return isVerified() && !getValue("include.unknown.datatypes").equalsIgnoreCase("true");
     }
@@ -69,7 +73,7 @@ record DebeziumSettings(Map<String, String> values) {
         if (!isVerified()) {
             return List.of();
         }
-        boolean isMysql = getValue("connector.class").contains("MySql");
+        boolean isMysql = isMysql();
         List<String> wrongPairs = new ArrayList<>(REQUIRED);
         wrongPairs.addAll(isMysql ? REQUIRED_FOR_MYSQL : REQUIRED_FOR_POSTGRES);
         wrongPairs.add("notification.sink.topic.name=" + getValue("topic.prefix") + ".notification");

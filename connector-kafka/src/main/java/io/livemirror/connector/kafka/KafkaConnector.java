@@ -23,7 +23,7 @@ final class KafkaConnector extends RuntimeConnector {
 
     @Override
     public List<String> listOptionNames() {
-        return List.of();
+        return List.of(LossyRecords.OPTION);
     }
 
     /** It returns no table, because the follower creates each as its snapshot describes it. */
@@ -31,7 +31,7 @@ final class KafkaConnector extends RuntimeConnector {
     public List<TableSchema> checkSource(
             String sourceName, String url, Map<String, String> options, Consumer<String> warnings) {
         KafkaDatabase.requireFeatureLevel4(services.catalogs());
-        ConnectorFactory.CheckReport report = TopicChecker.checkTopics(KafkaCluster.parse(url), options);
+        ConnectorFactory.CheckReport report = TopicChecker.checkTopics(KafkaCluster.parse(url), options, true);
         requireNoProblems(sourceName, report.problems());
         report.warnings().forEach(warnings);
         return List.of();

@@ -29,7 +29,7 @@ public final class KafkaConnectorFactory implements ConnectorFactory {
 
     @Override
     public CheckReport checkDatabase(String url, Map<String, String> options) {
-        return TopicChecker.checkTopics(KafkaCluster.parse(url), options);
+        return TopicChecker.checkTopics(KafkaCluster.parse(url), options, false);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.livemirror.connector.kafka;
 
+import io.livemirror.connector.kafka.LossyRecords.Database;
 import io.livemirror.connector.spi.ConnectorFactory;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -35,7 +36,10 @@ final class TopicChecker {
 
     private TopicChecker() {}
 
-    static ConnectorFactory.CheckReport checkTopics(KafkaCluster cluster, Map<String, String> options) {
+    /** The {@link LossyRecords} that {@code options} do not accept are a problem if {@code requiresAcceptance}, and otherwise a warning. */
+    static ConnectorFactory.CheckReport checkTopics(KafkaCluster cluster, Map<String, String> options, boolean requiresAcceptance) {
+        boolean acceptsLossyRecords = LossyRecords.isAccepted(options);
+        List<Database> databases = List.of(Database.values());
         Set<String> excludedNames = ExcludedTables.parseNames(options);
         Set<String> tableNames = new HashSet<>();
         Set<String> problems = new TreeSet<>();
@@ -46,6 +50,8 @@ final class TopicChecker {
             if (!settings.isVerified()) {
                 warnings.add(
                         "with connect.url=none, the mirror assumes that Debezium has the settings of docs/kafka.md");
+            } else {
+                databases = List.of(settings.isMysql() ? Database.MYSQL : Database.POSTGRES);
             }
         } catch (LivemirrorException exception) {
             problems.add(exception.getMessage());
@@ -68,8 +74,10 @@ final class TopicChecker {
                 if (sample.isMessage() || sample.isSchemaChange()) {
                     continue;
                 }
-                if (sample.shape() != null
-                        && !excludedNames.contains(sample.shape().formatName())) {
+                if (sample.shape() != null) {
+                    databases = List.of(sample.shape().isMysql() ? Database.MYSQL : Database.POSTGRES);
+                }
+                if (sample.shape() != null && !excludedNames.contains(sample.shape().formatName())) {
                     tableNames.add(sample.shape().formatName());
                     problems.addAll(sample.shape().listColumnProblems());
                     if (sample.shape().problem() != null) {
@@ -102,7 +110,11 @@ final class TopicChecker {
             Thread.currentThread().interrupt();
             throw new LivemirrorException(SqlState.QUERY_CANCELED, "the check was interrupted", exception);
         }
-        return new ConnectorFactory.CheckReport(tableNames.size(), List.copyOf(problems), warnings);
+        List<String> allProblems = new ArrayList<>(problems);
+        if (!acceptsLossyRecords) {
+            (requiresAcceptance ? allProblems : warnings).add(LossyRecords.describeCases(databases));
+        }
+        return new ConnectorFactory.CheckReport(tableNames.size(), allProblems, warnings);
     }
 
     private static boolean lacksMysqlHeartbeat(Collection<TopicRecord> samples) {

@@ -158,7 +158,7 @@ abstract class KafkaTestBase extends SourceTestBase {
     }
 
     String formatCreateSource(SourceShard shard) {
-        return "CREATE SOURCE %s FROM KAFKA '%s' WITH (excluded_tables = 'heartbeat')"
+        return "CREATE SOURCE %s FROM KAFKA '%s' WITH (excluded_tables = 'heartbeat', accept_lossy_records = true)"
                 .formatted(shard.name(), kafka.formatUrl(shard.name()));
     }
 }
