@@ -47,7 +47,8 @@ final class LossyRecords {
     /** Lists the cases of {@code databases}, which are those that the topics can come from, and the alternatives. */
     static String describeCases(List<Database> databases) {
         List<String> lines = new ArrayList<>();
-        lines.add("Debezium's records lack the facts of these cases, after which queries return wrong rows without an error:");
+        lines.add(
+                "Debezium's records lack the facts of these cases, after which queries return wrong rows without an error:");
         for (Database database : databases) {
             database.cases.forEach(text -> lines.add("- in %s, %s".formatted(database.productName, text)));
         }

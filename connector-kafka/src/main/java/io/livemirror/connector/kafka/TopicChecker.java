@@ -37,7 +37,8 @@ final class TopicChecker {
     private TopicChecker() {}
 
     /** The {@link LossyRecords} that {@code options} do not accept are a problem if {@code requiresAcceptance}, and otherwise a warning. */
-    static ConnectorFactory.CheckReport checkTopics(KafkaCluster cluster, Map<String, String> options, boolean requiresAcceptance) {
+    static ConnectorFactory.CheckReport checkTopics(
+            KafkaCluster cluster, Map<String, String> options, boolean requiresAcceptance) {
         boolean acceptsLossyRecords = LossyRecords.isAccepted(options);
         List<Database> databases = List.of(Database.values());
         Set<String> excludedNames = ExcludedTables.parseNames(options);
@@ -77,7 +78,8 @@ final class TopicChecker {
                 if (sample.shape() != null) {
                     databases = List.of(sample.shape().isMysql() ? Database.MYSQL : Database.POSTGRES);
                 }
-                if (sample.shape() != null && !excludedNames.contains(sample.shape().formatName())) {
+                if (sample.shape() != null
+                        && !excludedNames.contains(sample.shape().formatName())) {
                     tableNames.add(sample.shape().formatName());
                     problems.addAll(sample.shape().listColumnProblems());
                     if (sample.shape().problem() != null) {

@@ -56,13 +56,16 @@ class KafkaSourceTest extends KafkaTestBase {
                             .requireFailure())
                     .contains("Authentication failed")
                     .doesNotContain("wrong");
-            assertThatThrownBy(() -> cluster.execute(formatCreateSource(shards.get(0)).replace("= true", "= false")))
+            assertThatThrownBy(() ->
+                            cluster.execute(formatCreateSource(shards.get(0)).replace("= true", "= false")))
                     .hasMessageContainingAll("accept_lossy_records = true", "lower bound", "FROM POSTGRES")
                     .hasMessageNotContaining("MySQL");
-            assertThatThrownBy(() -> cluster.execute(formatCreateSource(shards.get(1)).replaceFirst(" WITH .*", "")))
+            assertThatThrownBy(() ->
+                            cluster.execute(formatCreateSource(shards.get(1)).replaceFirst(" WITH .*", "")))
                     .hasMessageContainingAll("accept_lossy_records = true", "XA transaction", "FROM MYSQL")
                     .hasMessageNotContaining("PostgreSQL");
-            cluster.execute(formatCreateSource(shards.get(0)).replace(kafka.formatUrl(shards.get(0).name()), secureUrl));
+            cluster.execute(formatCreateSource(shards.get(0))
+                    .replace(kafka.formatUrl(shards.get(0).name()), secureUrl));
             cluster.execute(formatCreateSource(shards.get(1)));
             cluster.execute(shards.get(2).formatCreateSource());
             cluster.execute(shards.get(3).formatCreateSource());

@@ -90,19 +90,7 @@ final class ColumnMatcher {
         recordPreviousColumns();
         table.columns().forEach(this::recordRename);
         table.columns().forEach(this::recordReplacement);
-        followColumnOrder();
         return columnIds;
-    }
-
-    /** Columns that have exchanged their names keep their positions on the source, while their values move here. */
-    private void followColumnOrder() {
-        Map<Integer, Integer> previousIds = previous == null ? Map.of() : previous.columnIds();
-        if (mirrored.isAlterable() && table.columns().stream().anyMatch(column -> isReplacement(column, previousIds))) {
-            mirrored.editor.reorderColumns(table.columns().stream()
-                    .map(column -> columnIds.getOrDefault(column.number(), 0))
-                    .filter(mirrored.origin.replacements::containsKey)
-                    .toList());
-        }
     }
 
     ColumnLineage getLineage() {

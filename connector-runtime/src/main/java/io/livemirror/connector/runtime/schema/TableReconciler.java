@@ -109,6 +109,7 @@ final class TableReconciler {
         // A pushed source can have filled the column that a new match would drop.
         Map<Integer, Integer> columnIds = matcher.matchColumns(
                 transientNames.isEmpty() || input.hasIrreplaceableRows().test(tableId) ? Map.of() : transientNames);
+        followColumnOrder(previous, columnIds);
         defaults.recordUnknownDefaults(columnIds);
         List<Integer> orphanedIds = mirrored.listOrphanedColumnIds(Set.copyOf(columnIds.values()));
         if (!orphanedIds.isEmpty()
@@ -240,6 +241,40 @@ final class TableReconciler {
                 wasMember,
                 ambiguousXid);
         return new Result(mapping.withLoaded(isLoaded), reloadCause, isLoaded ? fills : List.of());
+    }
+
+    /**
+     * The mirrored columns keep a source's order for as long as they have it. So they have the shards' order after a migration that all have
+     * run, and a shard that is behind or has another order changes nothing.
+     */
+    private void followColumnOrder(@Nullable TableMapping previous, Map<Integer, Integer> columnIds) {
+        TableMapping former = previous != null ? previous : findReplacedMapping();
+        if (former == null || !mirrored.isAlterable()) {
+            return;
+        }
+        List<Integer> formerIds = listOrderedIds(former.source(), former.columnIds());
+        if (mirrored.editor.getColumns().stream()
+                .map(ColumnSchema::id)
+                .filter(formerIds::contains)
+                .toList()
+                .equals(formerIds)) {
+            mirrored.editor.reorderColumns(listOrderedIds(table, columnIds));
+        }
+    }
+
+    /** Returns the mapping of the source's table that has filled the mirrored table so far, or null. */
+    private @Nullable TableMapping findReplacedMapping() {
+        return input.mappings().values().stream()
+                .filter(mapping -> TableReplacement.findCurrentId(mirrored.catalog, mapping.tableId()) == tableId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private List<Integer> listOrderedIds(PublishedTable source, Map<Integer, Integer> columnIds) {
+        return source.columns().stream()
+                .map(column -> columnIds.getOrDefault(column.number(), 0))
+                .filter(columnId -> mirrored.findColumn(columnId) != null)
+                .toList();
     }
 
     /** Returns the mirrored tables that a database can have renamed to this table before the table's first reading. */
