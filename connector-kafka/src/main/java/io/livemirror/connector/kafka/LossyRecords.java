@@ -30,6 +30,8 @@ final class LossyRecords {
                 "the values that OPTIMIZE TABLE changes, as in a virtual column under NO_BACKSLASH_ESCAPES");
 
         private final String productName;
+
+        @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
         private final List<String> cases;
 
         Database(String productName, String... cases) {
