@@ -67,12 +67,19 @@ final class NodeSession implements Connector.ConnectionListener {
         return channel != null && channel.isWritable();
     }
 
-    void flushMessages() {
+    boolean isConnected() {
+        return channel != null;
+    }
+
+    /** Returns whether it has sent a frame. */
+    boolean flushMessages() {
         writeFrame();
-        if (channel != null && hasUnflushedFrames) {
-            hasUnflushedFrames = false;
-            channel.flush();
+        if (channel == null || !hasUnflushedFrames) {
+            return false;
         }
+        hasUnflushedFrames = false;
+        channel.flush();
+        return true;
     }
 
     @Override

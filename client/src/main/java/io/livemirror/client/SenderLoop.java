@@ -1,5 +1,6 @@
 package io.livemirror.client;
 
+import java.util.concurrent.locks.LockSupport;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.ingest.DeliveryController;
 import io.livemirror.protocol.ingest.Envelope;
@@ -24,8 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs all senders of a client on one network thread, over one session per node. */
 final class SenderLoop implements SenderNetwork {
-    /** The shortest time between two frames to a node. A packet costs far more than its bytes. */
-    private static final long TICK_MICROS = 1_000;
+    /** Batches that follow a frame this closely share the next one, because a packet costs far more than its bytes. */
+    private static final long MIN_FRAME_INTERVAL_NANOS = Long.getLong("x.frame", 250_000);
+
+    private static final int MEMBER_COUNT = 3;
 
     private final EventLoop eventLoop;
     private final Connector connector;
@@ -38,9 +41,10 @@ final class SenderLoop implements SenderNetwork {
     private final Map<Long, SourceSender> senders = new ConcurrentHashMap<>();
     private final Int2ObjectHashMap<NodeSession> sessions = new Int2ObjectHashMap<>();
     private final Queue<SourceSender> scheduledSenders = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean isTickScheduled = new AtomicBoolean();
+    private final AtomicBoolean isRunScheduled = new AtomicBoolean();
     private final Int2IntCounterMap connectionCounts = new Int2IntCounterMap(0);
-    private volatile long tickMicros = getMicros() - TICK_MICROS;
+    private long nextFrameNanos = System.nanoTime();
+    private volatile int connectedNodeCount;
     private volatile boolean isClosed;
     private @Nullable String incarnationId;
     private DescribedHistory history = DescribedHistory.EMPTY;
@@ -142,8 +146,8 @@ final class SenderLoop implements SenderNetwork {
         }
     }
 
-    int getSenderCount() {
-        return senders.size();
+    int computeSenderCountPerNode() {
+        return senders.size() * MEMBER_COUNT / Math.max(MEMBER_COUNT, connectedNodeCount);
     }
 
     void removeSender(long senderId, SourceSender sender) {
@@ -155,20 +159,15 @@ final class SenderLoop implements SenderNetwork {
         isClosed = true;
         senders.values().forEach(SourceSender::close);
         if (!eventLoop.isShuttingDown()) {
-            eventLoop.execute(this::runTick);
+            eventLoop.execute(this::runSenders);
         }
     }
 
-    /** Makes the next tick run {@code sender}. Any thread may call it. */
+    /** Makes the network thread run {@code sender}. Any thread may call it. */
     void scheduleSender(SourceSender sender) {
         scheduledSenders.add(sender);
-        if (!isTickScheduled.get() && isTickScheduled.compareAndSet(false, true) && !eventLoop.isShuttingDown()) {
-            long delayMicros = tickMicros + TICK_MICROS - getMicros();
-            if (delayMicros > 0) {
-                var _ = eventLoop.schedule(this::runTick, delayMicros, TimeUnit.MICROSECONDS);
-            } else {
-                eventLoop.execute(this::runTick);
-            }
+        if (!isRunScheduled.get() && isRunScheduled.compareAndSet(false, true) && !eventLoop.isShuttingDown()) {
+            eventLoop.execute(this::runSenders);
         }
     }
 
@@ -215,12 +214,21 @@ final class SenderLoop implements SenderNetwork {
         return connector;
     }
 
-    private void runTick() {
-        tickMicros = getMicros();
-        isTickScheduled.set(false);
+    private void runSenders() {
+        // The event loop would round this delay up to a millisecond.
+        LockSupport.parkNanos(nextFrameNanos - System.nanoTime());
+        long startNanos = System.nanoTime();
+        isRunScheduled.set(false);
         for (int remaining = scheduledSenders.size(); remaining > 0; remaining--) {
             scheduledSenders.remove().advanceSending();
         }
-        sessions.values().forEach(NodeSession::flushMessages);
+        int connectedCount = 0;
+        for (NodeSession session : sessions.values()) {
+            connectedCount += session.isConnected() ? 1 : 0;
+            if (session.flushMessages()) {
+                nextFrameNanos = startNanos + MIN_FRAME_INTERVAL_NANOS;
+            }
+        }
+        connectedNodeCount = connectedCount;
     }
 }

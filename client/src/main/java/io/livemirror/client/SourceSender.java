@@ -117,7 +117,7 @@ final class SourceSender implements EpochSender.Listener {
     }
 
     synchronized boolean isBatchDue() {
-        return cadence.isBatchDue(loop.getMicros(), loop.getSenderCount(), sender.isFullySaved());
+        return cadence.isBatchDue(loop.getMicros(), loop.computeSenderCountPerNode(), sender.getUnsavedBatchCount());
     }
 
     void enqueueBatch(BatchHeader header, byte[] encodedBatch) {

@@ -36,7 +36,7 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
 
     /**
      * Returns false if a periodic {@link #heartbeat} should be skipped, so that its changes share the next one's batch: while
-     * the last batch is unsaved, or the client has many writers. It is true 10 ms after the last batch at the latest.
+     * several batches are unsaved, or the client has many writers. It is true 20 ms after the last batch at the latest.
      */
     public boolean isHeartbeatDue() {
         return sender.isBatchDue();

@@ -15,35 +15,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * A thread that runs submitted tasks in batches, each followed by one cycle of a state machine.
  *
- * <p>Cycles start at most once per {@code minimumCycleNanos}, or half as often while they have much work.
- * Between two busy cycles the thread sleeps on a timer and
- * submitters do not wake it, so the number of wake-ups, network messages and disk writes is bounded at any load. An
- * idle loop sleeps until a task or a message of its poller arrives, or the state machine's deadline passes.
+ * <p>Under load, a {@link CyclePacer} spaces the cycles, and submitters do not wake the thread between them. Otherwise the
+ * loop sleeps until a task or a message of its poller arrives, or the state machine's deadline passes.
  */
 public final class EventLoop implements Executor, AutoCloseable {
     private static final int MAX_TASKS_PER_CYCLE = 20_000;
 
-    /** A longer period merges more events of each source. The period is this multiple of the mean time in a cycle. */
-    private static final int PERIOD_PER_BUSY_TIME = 6;
-
-    /** A factor of 4 saves twice the CPU time, but adds 3 ms of lag; see journal/decisions/log-cycle.md. */
-    private static final int MAX_PERIOD_FACTOR = 2;
-
-    private static final int AVERAGED_CYCLE_COUNT = 64;
+    /** The poller rounds its timeout up to a millisecond, so the thread parks for a deadline that is nearer than this. */
+    private static final long MAX_PARK_NANOS = 250_000;
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean idle = new AtomicBoolean();
     private final String threadName;
-    private final long minimumCycleNanos;
+    
     private final ChannelPoller poller = new ChannelPoller();
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile @Nullable Thread thread;
     private volatile boolean closed;
 
     /** Creates a loop that stops and calls {@code fatalErrorHandler} if a task or a cycle throws. */
-    public EventLoop(String threadName, long minimumCycleNanos, Consumer<Throwable> fatalErrorHandler) {
+    public EventLoop(String threadName, Consumer<Throwable> fatalErrorHandler) {
         this.threadName = threadName;
-        this.minimumCycleNanos = minimumCycleNanos;
+        
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
@@ -87,7 +80,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     private void runCycles(LongSupplier cycle) {
         TimeSlice.FORWARDING.applyToCurrentThread();
         poller.bindToCurrentThread();
-        long periodNanos = minimumCycleNanos;
+        CyclePacer pacer = new CyclePacer(System.nanoTime());
         try {
             while (!closed) {
                 long startNanos = System.nanoTime();
@@ -95,10 +88,13 @@ public final class EventLoop implements Executor, AutoCloseable {
                 long delayNanos = cycle.getAsLong();
                 long endNanos = System.nanoTime();
                 poller.flushMessages();
-                long busyNanos = System.nanoTime() - startNanos;
-                ChangeStage.LOG_CYCLE.recordDelay(busyNanos);
-                periodNanos = computePeriod(periodNanos, busyNanos);
-                LockSupport.parkNanos(startNanos + periodNanos - System.nanoTime());
+                long flushedNanos = System.nanoTime();
+                ChangeStage.LOG_CYCLE.recordDelay(flushedNanos - startNanos);
+
+                long pauseNanos = pacer.recordCycle(startNanos, flushedNanos) - flushedNanos;
+                long remainingNanos = delayNanos - (flushedNanos - endNanos);
+                boolean hasNearDeadline = remainingNanos < MAX_PARK_NANOS && tasks.isEmpty();
+                LockSupport.parkNanos(hasNearDeadline ? Math.max(pauseNanos, remainingNanos) : pauseNanos);
                 idle.set(true);
                 poller.receiveMessages(tasks.isEmpty() && !closed ? endNanos + delayNanos - System.nanoTime() : 0);
                 idle.set(false);
@@ -109,12 +105,6 @@ public final class EventLoop implements Executor, AutoCloseable {
         } finally {
             poller.closeConnections();
         }
-    }
-
-    private long computePeriod(long previousNanos, long busyNanos) {
-        long targetNanos =
-                Math.clamp(PERIOD_PER_BUSY_TIME * busyNanos, minimumCycleNanos, MAX_PERIOD_FACTOR * minimumCycleNanos);
-        return previousNanos + (targetNanos - previousNanos) / AVERAGED_CYCLE_COUNT;
     }
 
     private void runTasks() {

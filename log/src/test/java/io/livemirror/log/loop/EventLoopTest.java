@@ -20,7 +20,7 @@ class EventLoopTest {
 
     @Test
     void everyTaskWakesAnIdleLoop() throws Exception {
-        try (EventLoop loop = new EventLoop("test", 0, failure::complete)) {
+        try (EventLoop loop = new EventLoop("test", failure::complete)) {
             loop.start(() -> NO_DEADLINE_NANOS);
             for (int iteration = 0; iteration < 5_000; iteration++) {
                 CompletableFuture.runAsync(() -> {}, loop).get(30, TimeUnit.SECONDS);
@@ -32,7 +32,7 @@ class EventLoopTest {
     @Test
     void failingTaskStopsTheLoop() throws Exception {
         AtomicBoolean ranLaterTask = new AtomicBoolean();
-        try (EventLoop loop = new EventLoop("test", 0, failure::complete)) {
+        try (EventLoop loop = new EventLoop("test", failure::complete)) {
             loop.execute(() -> {
                 throw new IllegalStateException("expected");
             });

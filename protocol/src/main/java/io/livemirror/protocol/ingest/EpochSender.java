@@ -102,6 +102,10 @@ public final class EpochSender {
         return buffer.isFullyAcknowledged();
     }
 
+    public int getUnsavedBatchCount() {
+        return buffer.getUnacknowledgedBatchCount();
+    }
+
     /** Returns for how long the sender has had no epoch. */
     public long getOutageMicros() {
         return epoch == null ? Math.max(1, network.getMicros() - outageStartMicros) : 0;

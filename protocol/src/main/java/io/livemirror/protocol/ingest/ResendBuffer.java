@@ -54,6 +54,10 @@ final class ResendBuffer {
         return inFlight.isEmpty() && unsent.isEmpty();
     }
 
+    int getUnacknowledgedBatchCount() {
+        return inFlight.size() + unsent.size();
+    }
+
     long getAcknowledgedBatchCount() {
         return acknowledgedBatchCount;
     }

@@ -84,7 +84,7 @@ public sealed interface StreamMessage {
         public static final long NOT_SENDING = -1;
     }
 
-    /** Reports that the epoch is open, and the progress after {@code savedNumber} items, unless that is 0. {@code pollMicros} is the time of the answered {@link Poll}, or 0. */
+    /** Reports that the epoch is open, and the progress after {@code savedNumber} items, unless that is 0. {@code pollMicros} is 0, or the time of the answered {@link Poll} plus its wait inside the node, which leaves the round trip of the network. */
     record Status(long epochId, long savedNumber, long sequence, long watermarkMicros, int windowBytes, long pollMicros)
             implements StreamMessage {}
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects one source's generator to its destination. Its methods exclude each other. */
 public final class SourceFeed {
     /** Bounds one batch, so that a thread that is behind still alternates between its sources. */
-    static final long MAX_BATCH_MICROS = 20 * Timestamps.MICROS_PER_MILLI;
+    static final long MAX_BATCH_MICROS = 25 * Timestamps.MICROS_PER_MILLI;
 
     /** The rate that one thread generates and encodes in less than half of its time. */
     static final long CHANGES_PER_SECOND_PER_THREAD = 600_000;

@@ -10,15 +10,13 @@ import java.time.Duration;
  * @param logDirectory holds the write-ahead log
  * @param checkpointInterval how often a source with changes writes a checkpoint, which bounds the replay after a restart
  * @param horizonGrace how long after the cluster watermark has passed a timestamp it can still be pinned
- * @param minimumCycle the shortest time between two cycles of the log thread; longer cycles batch more work
  */
 public record SourceHostOptions(
         Path logDirectory,
         LogOptions log,
         int replayThreadCount,
         Duration checkpointInterval,
-        Duration horizonGrace,
-        Duration minimumCycle) {
+        Duration horizonGrace) {
     public static final int DEFAULT_CHECKPOINT_INTERVAL_SECONDS = 10;
 
     public static SourceHostOptions createDefault(Path logDirectory, long logBudgetBytes) {
@@ -27,11 +25,10 @@ public record SourceHostOptions(
                 LogOptions.createDefault().withBudgetBytes(logBudgetBytes),
                 Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 2, 16),
                 Duration.ofSeconds(DEFAULT_CHECKPOINT_INTERVAL_SECONDS),
-                Duration.ofMillis(500),
-                Duration.ofNanos(500_000));
+                Duration.ofMillis(500));
     }
 
     public SourceHostOptions withCheckpointInterval(Duration interval) {
-        return new SourceHostOptions(logDirectory, log, replayThreadCount, interval, horizonGrace, minimumCycle);
+        return new SourceHostOptions(logDirectory, log, replayThreadCount, interval, horizonGrace);
     }
 }

@@ -187,11 +187,12 @@ public final class SourceNode implements IngestService, ServingStores {
 
     /** Validates the small batches of a sender's frame on the calling thread, and passes it to the log thread. */
     public void receiveFrame(SenderLink link, IngestMessage.Frame frame) {
+        long arrivalMicros = clock.getMicros();
         List<IncomingMessage> messages = new ArrayList<>(frame.envelopes().size());
         for (Envelope envelope : frame.envelopes()) {
             boolean keepsDecoded = !hasSeveralBacklogs && stores.containsKey(envelope.sourceId());
             messages.add(
-                    new IncomingMessage(link, envelope, frame.clockOffsetMicros(), keepsDecoded, ingestEnvironment));
+                    new IncomingMessage(link, envelope, frame.clockOffsetMicros(), arrivalMicros, keepsDecoded, ingestEnvironment));
         }
         logExecutor.execute(() -> {
             senderLinks.add(link);

@@ -549,13 +549,12 @@ final class SourceReplica {
     }
 
     private @Nullable LagTrace updateLagTrace(SourceProgress applied) {
-        LagTrace trace = tail.getLagTracer()
-                .updateTrace(
+        tail.getLagTracer().followWatermarks(
                         tail.getState().progress().watermarkMicros(),
                         committed.getState().progress().watermarkMicros(),
                         applied.watermarkMicros(),
                         node.getClock().getMicros());
-        return node.getCatalog().features().hasLevel3() ? trace : null;
+        return node.getCatalog().features().hasLevel3() ? tail.getLagTracer().computeTrace(node.getClock().getMicros()) : null;
     }
 
     private static TargetMembership createTarget(Placement placement) {

@@ -16,6 +16,9 @@ public final class IncomingMessage {
     final Envelope envelope;
     final @Nullable IncomingBatch batch;
 
+    /** When this node had read it, on the steady clock. */
+    final long arrivalMicros;
+
     /**
      * Validates a small batch.
      *
@@ -25,17 +28,17 @@ public final class IncomingMessage {
     public IncomingMessage(
             SenderLink link,
             Envelope envelope,
-            long clockOffsetMicros,
-            boolean keepsDecoded,
+            long clockOffsetMicros, long arrivalMicros, boolean keepsDecoded,
             IngestEnvironment environment) {
         this.link = link;
         this.envelope = envelope;
+        this.arrivalMicros = arrivalMicros;
         if (envelope.message() instanceof StreamMessage.Item item && item.kind() == StreamMessage.Item.BATCH) {
-            long nowMicros = environment.clock().getMicros();
-            long createdMicros = Math.min(item.createdMicros() + clockOffsetMicros, nowMicros);
-            ChangeStage.DELIVERY.recordDelay(1_000 * (nowMicros - createdMicros), envelope.sourceId());
+            
+            long createdMicros = Math.min(item.createdMicros() + clockOffsetMicros, arrivalMicros);
+            ChangeStage.DELIVERY.recordDelay(1_000 * (arrivalMicros - createdMicros), envelope.sourceId());
             batch = new IncomingBatch(item.bytes(), SenderPosition.NONE, createdMicros);
-            batch.arrivalMicros = nowMicros;
+            batch.arrivalMicros = arrivalMicros;
             batch.validateIfSmall(environment.catalogs().getCatalog(), keepsDecoded);
         } else {
             batch = null;

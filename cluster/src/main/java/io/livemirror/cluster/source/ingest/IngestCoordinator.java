@@ -113,7 +113,7 @@ public final class IngestCoordinator {
             recordError(local.acknowledgeThrough(savedIndex));
         }
         for (RemoteStream stream : streams.values()) {
-            stream.reportState(group, tail.getState().epoch(), savedState);
+            stream.reportState(group, tail.getState().epoch(), savedState, environment.clock().getMicros());
         }
         itemMemory.settleShare(
                 RemoteStream.computeWindowBytes(group), environment.clock().getMicros());

@@ -30,6 +30,7 @@ final class RemoteStream {
     private final NavigableMap<Long, QueuedItem> items = new TreeMap<>();
     private SenderLink link;
     private StreamMessage.@Nullable Poll poll;
+    private long pollArrivalMicros;
     private long epochId;
     private long queuedBytes;
     private long reportedNumber;
@@ -83,6 +84,7 @@ final class RemoteStream {
             case StreamMessage.Poll received -> {
                 selectEpoch(received.epochId());
                 poll = received;
+                pollArrivalMicros = incoming.arrivalMicros;
                 isLeftOut = received.sentNumber() == StreamMessage.Poll.NOT_SENDING;
             }
             case StreamMessage.Item item -> {
@@ -134,7 +136,7 @@ final class RemoteStream {
     }
 
     /** Reports the progress up to {@code saved}, and answers a poll from the {@code epoch} at the end of the log. */
-    void reportState(RaftGroup group, Epoch epoch, SourceState saved) {
+    void reportState(RaftGroup group, Epoch epoch, SourceState saved, long nowMicros) {
         boolean isKnown = epoch.open().epochId() == epochId;
         boolean isOpen = isKnown && group.isDelegated();
         long savedNumber =
@@ -148,7 +150,7 @@ final class RemoteStream {
                     progress.sequence(),
                     progress.watermarkMicros(),
                     computeWindowBytes(group),
-                    poll == null ? 0 : poll.sentMicros()));
+                    poll == null ? 0 : poll.sentMicros() + nowMicros - pollArrivalMicros));
         }
         if (isOpen && poll != null) {
             long missingNumber = epoch.itemCount() + 1;

@@ -88,12 +88,17 @@ public final class LagAnalyzer {
         if (peer == null || peer.report == null) {
             return trace.divideLag(lagMicros, 0, clock.getMicros() - trace.appliedMicros());
         }
-        long ageInReportMicros = peer.report.stampMicros() - trace.appliedMicros();
-        long tickWaitMicros = Math.min(ageInReportMicros, reportTickMicros);
+        // The bound on the transit counts each hop as a round trip, and the wall clocks can disagree.
+        long maxTransitMicros = Math.max(0, peer.receiptMicros - peer.report.createdMicros());
+        long transitMicros = Math.clamp(
+                clock.getWallMicros() - clock.getMicros() - peer.wallOffsetMicros, maxTransitMicros / 2, maxTransitMicros);
+        long ageMicros = clock.getMicros() - peer.receiptMicros;
+        // A newer state can be waiting for its tick, which takes half of one on average.
+        long tickWaitMicros = Math.min(ageMicros, reportTickMicros / 2);
         return trace.divideLag(
                 lagMicros,
-                tickWaitMicros + peer.receiptMicros - peer.report.createdMicros(),
-                ageInReportMicros - tickWaitMicros + clock.getMicros() - peer.receiptMicros);
+                transitMicros + tickWaitMicros,
+                peer.report.stampMicros() - trace.appliedMicros() + ageMicros - tickWaitMicros);
     }
 
     private @Nullable SourceWatermark findSlowestSource(WatermarkView view) {

@@ -5,10 +5,10 @@ import java.util.EnumMap;
 import java.util.Map;
 
 /**
- * How long each stage took for the batch that gave a replica its watermark.
+ * How long each stage took for the batch that will give a replica its next watermark, or for the last one if the log has no other.
  *
- * @param appliedMicros when that batch was applied, on the replica's steady clock
- * @param waitingStage the stage that the next batch is in, to which the time since then belongs
+ * @param appliedMicros when the last of these stages ended, on the replica's steady clock
+ * @param waitingStage the stage to which the time since then belongs
  */
 public record LagTrace(
         long networkMicros,
@@ -18,13 +18,6 @@ public record LagTrace(
         long pauseMicros,
         long appliedMicros,
         LagStage waitingStage) {
-
-    LagTrace withWaitingStage(LagStage stage) {
-        return stage == waitingStage
-                ? this
-                : new LagTrace(
-                        networkMicros, admissionMicros, syncMicros, replayMicros, pauseMicros, appliedMicros, stage);
-    }
 
     /** Divides {@code lagMicros} among all stages. What no node has measured passed before the batch was sent. */
     Map<LagStage, Long> divideLag(long lagMicros, long reportMicros, long waitingMicros) {

@@ -18,9 +18,11 @@ public final class LagTracer {
     private final Deque<Sample> savedSamples = new ArrayDeque<>();
     private long sentMicros = NO_ARRIVAL;
     private long arrivalMicros = NO_ARRIVAL;
+    private long waitingArrivalMicros;
     private boolean isBatchWaiting;
+    private boolean wasBatchWaiting;
     private long sampledWatermark = SourceWatermark.NO_WATERMARK;
-    private @Nullable LagTrace trace;
+    private @Nullable LagTrace appliedTrace;
 
     private static final class Sample {
         long watermark;
@@ -32,15 +34,17 @@ public final class LagTracer {
 
     /** Records an attempt to append a batch to the log. */
     public void recordBatch(long batchSentMicros, long batchArrivalMicros, boolean isWaiting) {
-        if (!isWaiting) {
+        if (isWaiting) {
+            waitingArrivalMicros = batchArrivalMicros;
+        } else {
             sentMicros = batchSentMicros;
             arrivalMicros = batchArrivalMicros;
         }
         isBatchWaiting = isWaiting;
     }
 
-    /** Follows the replica's three watermarks. Returns null until one that it has seen appended is applied. */
-    public @Nullable LagTrace updateTrace(
+    /** Follows the replica's three watermarks. */
+    public void followWatermarks(
             long appendedWatermark, long savedWatermark, long appliedWatermark, long nowMicros) {
         if (appendedWatermark < sampledWatermark) {
             unsavedSamples.removeIf(sample -> sample.watermark > appendedWatermark);
@@ -57,22 +61,30 @@ public final class LagTracer {
         while (!savedSamples.isEmpty() && savedSamples.getFirst().watermark <= appliedWatermark) {
             applied = savedSamples.removeFirst();
         }
-        trace = applied == null ? trace : createTrace(applied, nowMicros);
-        if (trace != null) {
-            trace = trace.withWaitingStage(findWaitingStage(appendedWatermark, savedWatermark, appliedWatermark));
+        if (applied != null) {
+            appliedTrace = createTrace(applied, applied.savedMicros, nowMicros, LagStage.SENDER, nowMicros);
         }
+        wasBatchWaiting = isBatchWaiting;
         recordBatch(NO_ARRIVAL, NO_ARRIVAL, false);
-        return trace;
     }
 
-    private LagStage findWaitingStage(long appendedWatermark, long savedWatermark, long appliedWatermark) {
-        if (savedWatermark > appliedWatermark) {
-            return LagStage.REPLAY;
+    /**
+     * Returns null until a watermark that the tracer has seen appended is applied. The interval between two batches is in no trace,
+     * and so counts for the sender.
+     */
+    public @Nullable LagTrace computeTrace(long nowMicros) {
+        if (appliedTrace == null) {
+            return null;
         }
-        if (appendedWatermark > savedWatermark) {
-            return LagStage.SYNC;
+        Sample next = savedSamples.peekFirst();
+        if (next != null) {
+            return createTrace(next, next.savedMicros, next.savedMicros, LagStage.REPLAY, nowMicros);
         }
-        return isBatchWaiting ? LagStage.ADMISSION : LagStage.SENDER;
+        next = unsavedSamples.peekFirst();
+        if (next != null) {
+            return createTrace(next, next.appendedMicros, next.appendedMicros, LagStage.SYNC, nowMicros);
+        }
+        return wasBatchWaiting ? new LagTrace(0, 0, 0, 0, 0, waitingArrivalMicros, LagStage.ADMISSION) : appliedTrace;
     }
 
     /** An entry that another member has sent counts as sent when it is appended. */
@@ -92,10 +104,9 @@ public final class LagTracer {
         samples.addLast(sample);
     }
 
-    private static LagTrace createTrace(Sample sample, long nowMicros) {
+    private static LagTrace createTrace(Sample sample, long savedMicros, long endMicros, LagStage waitingStage, long nowMicros) {
         long[] boundaries = {
-            sample.sentMicros, sample.arrivalMicros, sample.appendedMicros, sample.savedMicros, nowMicros
-        };
+            sample.sentMicros, sample.arrivalMicros, sample.appendedMicros, savedMicros, endMicros };
         long[] durations = new long[boundaries.length - 1];
         long totalPausedMicros = 0;
         for (int index = 0; index < durations.length; index++) {
@@ -105,6 +116,6 @@ public final class LagTracer {
             totalPausedMicros += pausedMicros;
         }
         return new LagTrace(
-                durations[0], durations[1], durations[2], durations[3], totalPausedMicros, nowMicros, LagStage.SENDER);
+                durations[0], durations[1], durations[2], durations[3], totalPausedMicros, endMicros, waitingStage);
     }
 }

@@ -45,6 +45,8 @@ public final class WatermarkExchange {
     /** A change that is not urgent is sent after this delay, so that gateways learn in which stage a batch has stalled. */
     private static final long MAX_CHANGE_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
 
+    private static final long LOCK_RETRY_MICROS = 200;
+
     private final Transport transport;
     private final SteadyClock clock;
     private final int nodeId;
@@ -62,6 +64,7 @@ public final class WatermarkExchange {
     private final Map<Integer, Long> reportMicros = new HashMap<>();
 
     private final Deque<Observation> observations = new ArrayDeque<>();
+    private final ReportPacer pacer = new ReportPacer(replicas.values());
     private Catalog catalog;
     private ReportTopology topology;
     private ReportSchedule schedule;
@@ -81,7 +84,7 @@ public final class WatermarkExchange {
     private long linkMicros;
 
     private long linkOrBackupMicros;
-    private long nextTickMicros;
+    
     private long changeDueMicros = Long.MAX_VALUE;
 
     private record HeldReport(NodeReport report, long sequence, long receiptMicros) {}
@@ -101,9 +104,8 @@ public final class WatermarkExchange {
         this.pins = pins;
         nodeId = transport.getLocalNodeId();
         horizonGraceMicros = TimeUnit.MICROSECONDS.convert(horizonGrace);
-        nextTickMicros = clock.getMicros();
-        linkMicros = nextTickMicros;
-        linkOrBackupMicros = nextTickMicros;
+        linkMicros = clock.getMicros();
+        linkOrBackupMicros = linkMicros;
         table = new WatermarkTable(clock, () -> logExecutor.execute(() -> {}));
         setCatalog(catalog);
         transport.register(Channel.CONTROL, new MessageReceiver() {
@@ -178,7 +180,8 @@ public final class WatermarkExchange {
         demandEndMicros = Math.max(demandEndMicros, table.getDemandEndMicros());
         hasNewState |= wasLive != (nowMicros <= demandEndMicros);
         long dueMicros = Math.min(nextRoundMicros, sendDueMessages(nowMicros));
-        return table.tryApplyChanges() ? TimeUnit.MICROSECONDS.toNanos(dueMicros - nowMicros) : 0;
+        long delayMicros = dueMicros - nowMicros;
+        return TimeUnit.MICROSECONDS.toNanos(table.tryApplyChanges() ? delayMicros : Math.min(delayMicros, LOCK_RETRY_MICROS));
     }
 
     /** Returns when the next one is due. */
@@ -195,12 +198,15 @@ public final class WatermarkExchange {
         // The next hop waits for a report of this tick.
         hasNewState |= !triggers.isEmpty();
         long dueMicros = usesSchedule ? schedule.getDueMicros() : Long.MAX_VALUE;
-        long changeTickMicros = nextTickMicros;
+        long changeTickMicros = ControlMessage.NONE;
         for (Map.Entry<Integer, Neighbor> entry : neighbors.entrySet()) {
             Neighbor neighbor = entry.getValue();
             boolean isScheduled = isLive && neighbor.isScheduled();
             if ((isScheduled && !triggers.contains(neighbor.link.trigger())) || !isMessageDue(neighbor, nowMicros)) {
                 continue;
+            }
+            if (!isScheduled && changeTickMicros == ControlMessage.NONE) {
+                changeTickMicros = pacer.computeDueMicros(getTickMicros(), nowMicros, clock.getWallMicros());
             }
             long sendMicros = Math.max(
                     isScheduled ? nowMicros : changeTickMicros,
@@ -209,7 +215,9 @@ public final class WatermarkExchange {
                 dueMicros = Math.min(dueMicros, sendMicros);
                 continue;
             }
-            nextTickMicros = isScheduled ? nextTickMicros : nowMicros + getTickMicros();
+            if (!isScheduled) {
+                pacer.recordReport(nowMicros, clock.getWallMicros());
+            }
             holdOwnReports(nowMicros);
             sendMessage(entry.getKey(), neighbor, nowMicros);
         }

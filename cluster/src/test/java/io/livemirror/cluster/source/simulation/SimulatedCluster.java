@@ -80,8 +80,7 @@ final class SimulatedCluster implements AutoCloseable {
                         LogOptions.createDefault().electionTimeoutNanos()),
                 1,
                 Duration.ofMillis(500 + scheduler.random.nextInt(2_000)),
-                Duration.ofMillis(500),
-                Duration.ZERO);
+                Duration.ofMillis(500));
         try {
             catalogs = new CatalogService(objectStore.reliableStore);
         } catch (IOException e) {
