@@ -1,5 +1,6 @@
 package io.livemirror.log.loop;
 
+import java.util.function.BooleanSupplier;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -24,6 +25,18 @@ public final class SerialExecutor implements Executor {
         schedule();
     }
 
+    /** Runs {@code task} on the calling thread and returns its result, or returns false if another task is queued or running. */
+    public boolean tryRunInline(BooleanSupplier task) {
+        if (!tasks.isEmpty() || !scheduled.compareAndSet(false, true)) {
+            return false;
+        }
+        try {
+            return task.getAsBoolean();
+        } finally {
+            endTurn();
+        }
+    }
+
     private void schedule() {
         if (scheduled.compareAndSet(false, true)) {
             sharedExecutor.execute(this::runTasks);
@@ -38,6 +51,10 @@ public final class SerialExecutor implements Executor {
             }
             task.run();
         }
+        endTurn();
+    }
+
+    private void endTurn() {
         scheduled.set(false);
         if (!tasks.isEmpty()) {
             schedule();

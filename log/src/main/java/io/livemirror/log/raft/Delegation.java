@@ -103,6 +103,16 @@ final class Delegation {
         isDirect = false;
     }
 
+    /** Returns whether {@code notice} differs from the sender's previous one only in its indexes. */
+    boolean hasSameState(int senderId, Message.Notice notice) {
+        for (Peer peer : peers) {
+            if (peer.nodeId == senderId) {
+                return peer.responsive && peer.flags == notice.flags();
+            }
+        }
+        return false;
+    }
+
     void onNotice(int senderId, Message.Notice notice) {
         for (Peer peer : peers) {
             if (peer.nodeId == senderId) {

@@ -159,6 +159,16 @@ final class Leadership {
         return findFollower(nodeId) == null && isMembershipCommitted();
     }
 
+    /** Returns whether {@code result} differs from the sender's previous one only in its indexes. */
+    boolean hasSameState(int senderId, Message.AppendResult result) {
+        FollowerProgress follower = findFollower(senderId);
+        return follower != null
+                && follower.responsive
+                && result.accepted()
+                && follower.incarnation == result.incarnation()
+                && follower.flags == result.flags();
+    }
+
     void onAppendResult(int senderId, Message.AppendResult result) {
         FollowerProgress follower = findFollower(senderId);
         if (follower == null || result.sequence() < follower.acknowledgedSequence) {

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
  * This node's member of one Raft group. Only the log thread uses it.
  *
  * <p>Inputs mark the group as changed. Once per cycle a changed group updates its commit index, runs the application's
- * listener, which may append entries, and sends its messages.
+ * listener, which may append entries, and sends its messages. If the inputs have only {@linkplain #markProgressed moved
+ * entries along}, the application may handle them with a cheaper listener.
  */
 public final class RaftGroup {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftGroup.class);
@@ -33,6 +34,7 @@ public final class RaftGroup {
     private final List<Runnable> deferredSends = new ArrayList<>();
     private TargetMembership target;
     private Runnable listener = () -> {};
+    private BooleanSupplier progressListener = () -> false;
     private BooleanSupplier electionGuard = () -> true;
     private @Nullable Leadership leadership;
     private @Nullable FollowerRole followerRole;
@@ -61,6 +63,7 @@ public final class RaftGroup {
     private @Nullable Leadership sealedLeadership;
     private @Nullable OpenTransaction openTransaction;
     private int leaderlessTickCount;
+    private boolean isScheduled;
     private boolean changed;
     private boolean dropped;
 
@@ -82,6 +85,11 @@ public final class RaftGroup {
     /** Sets the application's callback, which runs after any change and at least once per heartbeat interval. */
     public void setListener(Runnable newListener) {
         listener = newListener;
+    }
+
+    /** Sets the callback that runs instead of the listener after {@link #markProgressed}. If it returns false, the listener runs too. */
+    public void setProgressListener(BooleanSupplier newListener) {
+        progressListener = newListener;
     }
 
     /** Sets the application's check that this log is not known to be old. An unconfirmed member wins only if it passes. */
@@ -106,10 +114,20 @@ public final class RaftGroup {
         consumedIndex = newConsumedIndex;
     }
 
+    public void setConsumedIndex(long newConsumedIndex) {
+        consumedIndex = newConsumedIndex;
+    }
+
     /** Schedules the listener for this cycle. */
     public void markChanged() {
-        if (!changed) {
-            changed = true;
+        changed = true;
+        markProgressed();
+    }
+
+    /** Schedules the progress listener, for an input that has delivered, stored or applied entries and changed nothing else. */
+    public void markProgressed() {
+        if (!isScheduled) {
+            isScheduled = true;
             node.scheduleGroup(this);
         }
     }
@@ -358,7 +376,7 @@ public final class RaftGroup {
         if (isDelegated() && delegation != null) {
             delegation.onDirectAppend();
         }
-        markChanged();
+        markProgressed();
         return log.getLastIndex();
     }
 
@@ -426,7 +444,8 @@ public final class RaftGroup {
     }
 
     void onMessage(int senderId, Message message) {
-        markChanged();
+        changed |= !reportsOnlyProgress(senderId, message);
+        markProgressed();
         if (message instanceof Message.VoteRequest request) {
             if (leadership != null && leadership.hasRemoved(senderId)) {
                 send(senderId, new Message.Remove(groupId, getTerm(), commitIndex));
@@ -454,6 +473,15 @@ public final class RaftGroup {
             case Message.Remove remove when current -> onRemove(remove);
             default -> {}
         }
+    }
+
+    private boolean reportsOnlyProgress(int senderId, Message message) {
+        return message.term() == getTerm()
+                && switch (message) {
+                    case Message.Notice notice -> delegation != null && delegation.hasSameState(senderId, notice);
+                    case Message.AppendResult result -> leadership != null && leadership.hasSameState(senderId, result);
+                    default -> false;
+                };
     }
 
     void onDisconnected(int nodeId) {
@@ -515,8 +543,13 @@ public final class RaftGroup {
             commitIndex = Math.max(commitIndex, current.computeCommitIndex(countsOwnCopy));
         }
         long previousTerm = getTerm();
-        listener.run();
+        boolean isHandled = !changed && progressListener.getAsBoolean();
+        // The progress listener can itself mark the group as changed.
+        if (!isHandled || changed) {
+            listener.run();
+        }
         changed = false;
+        isScheduled = false;
         if (getTerm() != previousTerm || (leadership != null && leadership.resumeMembershipChange())) {
             markChanged();
         }

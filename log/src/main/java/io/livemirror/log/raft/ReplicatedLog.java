@@ -404,7 +404,7 @@ public final class ReplicatedLog implements Closeable {
             RaftGroup group = groups.get(record.groupId());
             if (group != null) {
                 group.getLog().onEntryDurable(record, position);
-                group.markChanged();
+                group.markProgressed();
             }
         }
 

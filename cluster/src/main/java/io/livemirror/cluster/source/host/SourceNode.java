@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.host;
 
+import java.util.LinkedHashMap;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.Placement;
@@ -90,7 +91,7 @@ public final class SourceNode implements IngestService, ServingStores {
     private final ObjectService objects;
     private final Set<SenderLink> senderLinks = new LinkedHashSet<>();
 
-    private final SortedMap<Integer, SourceReplica> replicas = new TreeMap<>();
+    private final Map<Integer, SourceReplica> replicas = new LinkedHashMap<>();
     private final ConcurrentSkipListMap<Integer, SourceStore> stores = new ConcurrentSkipListMap<>();
 
     /** Sources with this id or a higher one were created after this process started. */

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.host;
 
+import io.livemirror.cluster.source.watermark.LagTracer;
 import io.livemirror.catalog.Placement;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
@@ -103,6 +104,11 @@ final class SourceReplica {
     /** Is kept until a later session publishes its store. */
     private @Nullable ReplayFailure failure;
 
+    /** The last report, while nothing but batches and heartbeats is on its way through this member. */
+    private @Nullable ReplicaReport steadyReport;
+
+    private long reportedCommitIndex;
+    private long reportedAppliedIndex;
     private long lastUnrestoredMicros;
     private long smallBacklogMicros;
     /** A replica that is too slow restores again and again, so this spans its sessions. */
@@ -127,6 +133,7 @@ final class SourceReplica {
         leaderComparison = new LeaderComparison(
                 () -> node.getWatermarks().getAppliedSequence(group.getGroupId(), group.getLeaderId()));
         group.setListener(this::advanceReplica);
+        group.setProgressListener(this::tryAdvanceBatches);
     }
 
     void setDefinition(SourceDefinition newDefinition) {
@@ -215,6 +222,7 @@ final class SourceReplica {
 
     /** Stops serving, and then runs {@code continuation} on a thread that may block. */
     void close(Runnable continuation) {
+        steadyReport = null;
         publishStore(null);
         node.setRestoring(definition.id(), false);
         node.getPins().removeReplica(definition.id());
@@ -268,7 +276,73 @@ final class SourceReplica {
         updateAdmission();
         ingest.advanceStreams(savedIndex, publishedStore != null || control != null ? savedState : SourceState.INITIAL);
         committed.truncate(Math.min(submittedIndex, group.computeReplicatedIndex()));
-        node.getExchange().putReport(createReport());
+        ReplicaReport report = createReport();
+        node.getExchange().putReport(report);
+        reportedCommitIndex = group.getCommitIndex();
+        reportedAppliedIndex = getConsumedIndex();
+        steadyReport = isSteady() && report.error() == null ? report : null;
+    }
+
+    private boolean isSteady() {
+        return ingest.isSteady()
+                && group.isCaughtUp()
+                && !starvation.hasBacklog()
+                && (session == null
+                        ? state == ReplicaState.LOG_ONLY && !group.isLeader()
+                        : state.isUpToDate() && publishedStore != null && !session.isDelayed())
+                && tail.getLastIrregularIndex() <= getConsumedIndex();
+    }
+
+    private long getConsumedIndex() {
+        return session == null ? group.getCommitIndex() : session.getAppliedIndex();
+    }
+
+    /**
+     * The part of {@link #advanceReplica} that a batch needs, which runs several times for each. The rest waits for another
+     * input, or for the heartbeat interval. Returns false if it cannot wait.
+     */
+    private boolean tryAdvanceBatches() {
+        ReplicaReport report = steadyReport;
+        if (report == null) {
+            return false;
+        }
+        long irregularIndex = tail.getLastIrregularIndex();
+        long previousLastIndex = group.getLog().getLastIndex();
+        if (!ingest.tryAppendItems() || tail.getLastIrregularIndex() != irregularIndex) {
+            return false;
+        }
+        committed.advance();
+        long nowMicros = node.getClock().getMicros();
+        if (session == null) {
+            group.setConsumedIndex(group.getCommitIndex());
+            ingest.acknowledgeItems(SourceState.INITIAL, nowMicros);
+            return !ingest.hasBacklog(0);
+        }
+
+        session.feedStore();
+        if (session.isDelayed() || ingest.hasBacklog(session.getBacklogBytes())) {
+            return false;
+        }
+        group.setConsumedIndex(session.getSubmittedIndex());
+        ingest.acknowledgeItems(session.getAppliedState(), nowMicros);
+
+        SourceProgress applied = session.getAppliedState().progress();
+        SourceProgress saved = committed.getState().progress();
+        LagTracer tracer = tail.getLagTracer();
+        tracer.followWatermarks(
+                tail.getState().progress().watermarkMicros(), saved.watermarkMicros(), applied.watermarkMicros(), nowMicros);
+        // The trace changes when a batch is appended too, but that matters only once the one before it is overdue.
+        boolean isSyncOverdue =
+                previousLastIndex > group.getCommitIndex() && group.getLog().getLastIndex() > previousLastIndex;
+        boolean hasApplied = session.getAppliedIndex() > reportedAppliedIndex;
+        if (hasApplied || isSyncOverdue || group.getCommitIndex() > reportedCommitIndex) {
+            reportedCommitIndex = group.getCommitIndex();
+            reportedAppliedIndex = session.getAppliedIndex();
+            steadyReport = report.withProgress(
+                    applied, saved, Objects.requireNonNull(publishedStore).getAnomalyCount(), tracer.computeTrace(nowMicros));
+            node.getExchange().putProgress(steadyReport, hasApplied);
+        }
+        return true;
     }
 
     private void updateState(long backlogBytes, boolean isLeader) {

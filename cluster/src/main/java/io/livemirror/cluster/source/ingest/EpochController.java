@@ -68,6 +68,15 @@ final class EpochController {
         lastOpenMicros = environment.clock().getMicros();
     }
 
+    /** Returns whether the leader waits for nothing from the sender of the open epoch. */
+    boolean isIdle() {
+        return hasSentOpened
+                && waitStartMicros == 0
+                && !control.hasRequests()
+                && !control.hasPendingDefinitions()
+                && !control.isFinishPending();
+    }
+
     /** Does what is due. {@code local} is the sender inside this process, if there is one. */
     void advanceEpoch(@Nullable LocalStream local) {
         control.submitDefinitions(environment.catalogs().getCatalog());

@@ -34,6 +34,10 @@ public final class IngestCoordinator {
     private final ItemMemory itemMemory;
     private @Nullable EpochController controller;
     private @Nullable LocalStream local;
+
+    /** The sender of the open epoch, while only its batches need attention. */
+    private @Nullable RemoteStream steadyStream;
+
     private @Nullable String error;
     private long errorSequence;
     /** Whether {@code error} is the group's decision, and so outlasts this member's leadership. */
@@ -62,6 +66,19 @@ public final class IngestCoordinator {
     }
 
     public void receiveMessage(IncomingMessage incoming) {
+        RemoteStream stream = steadyStream;
+        if (stream != null && stream.continuesEpoch(incoming)) {
+            stream.contactMicros = environment.clock().getMicros();
+            group.recordWriterMessage();
+            stream.receiveMessage(incoming, RemoteStream.computeWindowBytes(group));
+            group.markProgressed();
+        } else {
+            receiveIrregularMessage(incoming);
+        }
+    }
+
+    private void receiveIrregularMessage(IncomingMessage incoming) {
+        steadyStream = null;
         if (streams.size() >= MAX_STREAM_COUNT && !streams.containsKey(incoming.envelope.senderId())) {
             streams.remove(
                     Collections.min(streams.values(), Comparator.comparingLong(other -> other.contactMicros)).senderId);
@@ -95,6 +112,7 @@ public final class IngestCoordinator {
 
     /** Logs what it can, and acknowledges the entries up to {@code savedIndex}, after which the log has {@code savedState}. */
     public void advanceStreams(long savedIndex, SourceState savedState) {
+        steadyStream = null;
         expireStreams();
         itemMemory.setDeferred(group.isDeferred());
         appendItems();
@@ -118,6 +136,43 @@ public final class IngestCoordinator {
         itemMemory.settleShare(
                 RemoteStream.computeWindowBytes(group), environment.clock().getMicros());
         error = tail.getState().progress().sequence() > errorSequence ? null : error;
+        steadyStream = findSteadyStream();
+    }
+
+    /** Returns whether, as of the last {@link #advanceStreams}, only the batches of one sender need attention. */
+    public boolean isSteady() {
+        return steadyStream != null;
+    }
+
+    /** The part of {@link #advanceStreams} that logs a steady sender's items. Returns false if one of them must wait. */
+    public boolean tryAppendItems() {
+        RemoteStream stream = Objects.requireNonNull(steadyStream);
+        while (stream.getQueuedBytes() > 0 && group.isDelegated()) {
+            RemoteStream.QueuedItem next = stream.findNextItem(tail.getState().epoch());
+            if (next == null || !tryAppendItem(stream, next.item(), next.batch())) {
+                return false;
+            }
+            stream.removeItem(next.item().number());
+        }
+        return itemMemory.holdsNothing();
+    }
+
+    /** The part of {@link #advanceStreams} that answers a steady sender. */
+    public void acknowledgeItems(SourceState savedState, long nowMicros) {
+        Objects.requireNonNull(steadyStream).reportState(group, tail.getState().epoch(), savedState, nowMicros);
+    }
+
+    private @Nullable RemoteStream findSteadyStream() {
+        RemoteStream stream = streams.size() == 1 && local == null && error == null ? findCurrentStream() : null;
+        return stream != null
+                        && stream.request == null
+                        && stream.getQueuedBytes() == 0
+                        && stream.expectsNextItem()
+                        && itemMemory.holdsNothing()
+                        && admission.hasAmpleMemory()
+                        && (controller == null || controller.isIdle())
+                ? stream
+                : null;
     }
 
     /** Returns the latest refusal, unless a transaction has been accepted since. */
@@ -141,6 +196,7 @@ public final class IngestCoordinator {
 
     /** Ends all senders with an error. */
     public void rejectStreams(LivemirrorException cause) {
+        steadyStream = null;
         appender.cancelValidation();
         itemMemory.releaseShare();
         streams.values().forEach(stream -> stream.reject(cause));
@@ -158,7 +214,11 @@ public final class IngestCoordinator {
     }
 
     private @Nullable RemoteStream findCurrentStream() {
-        return group.isDelegated() ? streams.get(tail.getState().epoch().open().senderId()) : null;
+        long senderId = tail.getState().epoch().open().senderId();
+        if (!group.isDelegated()) {
+            return null;
+        }
+        return steadyStream != null && steadyStream.senderId == senderId ? steadyStream : streams.get(senderId);
     }
 
     private void expireStreams() {

@@ -46,6 +46,10 @@ final class ItemMemory {
         return requestedBytes > 0 || isDeferred;
     }
 
+    boolean holdsNothing() {
+        return !isWaiting() && share.getBytes() == 0;
+    }
+
     /** Sets whether the source waits for another's transaction. It then takes no turns, each of which would delay that one. */
     void setDeferred(boolean newIsDeferred) {
         if (newIsDeferred && !isDeferred) {

@@ -30,6 +30,7 @@ public final class LogTail {
     private @Nullable SourceClock sourceClock;
     private SourceState state = SourceState.INITIAL;
     private long index = -1;
+    private long lastIrregularIndex;
     private long entryTerm;
     private long digest;
 
@@ -61,6 +62,11 @@ public final class LogTail {
         return state;
     }
 
+    /** Returns an index after which the log has only batches of complete transactions, and heartbeats. */
+    public long getLastIrregularIndex() {
+        return lastIrregularIndex;
+    }
+
     /** Sets the receiver of the index of each later control entry. */
     void setControlListener(LongConsumer listener) {
         controlListener = listener;
@@ -71,6 +77,7 @@ public final class LogTail {
         if (!log.contains(index, entryTerm, digest)) {
             state = committedState;
             index = group.getCommitIndex();
+            lastIrregularIndex = index;
             sourceClock = null;
             decodedBodies.clear();
         }
@@ -79,6 +86,8 @@ public final class LogTail {
             if (entry != null) {
                 sourceClock = entry instanceof SourceEntry.Changes ? null : sourceClock;
                 applyEntry(entry);
+            } else {
+                lastIrregularIndex = index;
             }
         }
         publishEnd();
@@ -126,6 +135,9 @@ public final class LogTail {
     }
 
     private void applyEntry(SourceEntry entry) {
+        if (state.insideTransaction() || !(entry instanceof SourceEntry.Changes changes) || changes.incomplete()) {
+            lastIrregularIndex = index;
+        }
         state = state.apply(entry);
         if (entry.isControl()) {
             controlListener.accept(index);

@@ -88,6 +88,11 @@ public final class MemoryAdmission {
         publishVote();
     }
 
+    /** Returns whether {@link #updateReplica} can wait for the next heartbeat interval. */
+    boolean hasAmpleMemory() {
+        return hasSeenCheck && !hasRecentShortage() && (reservation == null || !reservation.isBudgetMostlyUsed());
+    }
+
     private void followEpoch() {
         long currentEpochId = tail.getState().epoch().open().epochId();
         if (epochId != currentEpochId) {

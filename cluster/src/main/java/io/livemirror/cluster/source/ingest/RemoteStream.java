@@ -63,6 +63,17 @@ final class RemoteStream {
         return !hasGap && !isLeftOut && isConnected();
     }
 
+    /** Returns whether {@code incoming} is an item or a poll of this sender that leaves its epoch and its route as they are. */
+    boolean continuesEpoch(IncomingMessage incoming) {
+        return incoming.envelope.senderId() == senderId
+                && switch (incoming.envelope.message()) {
+                    case StreamMessage.Item item -> item.epochId() == epochId;
+                    case StreamMessage.Poll received ->
+                        received.epochId() == epochId && received.sentNumber() != StreamMessage.Poll.NOT_SENDING;
+                    default -> false;
+                };
+    }
+
     boolean hasPoll() {
         return poll != null;
     }
@@ -210,7 +221,7 @@ final class RemoteStream {
         queuedBytes += queued.item().computeSize();
     }
 
-    private void removeItem(long number) {
+    void removeItem(long number) {
         queuedBytes -= Objects.requireNonNull(items.remove(number)).item().computeSize();
     }
 }

@@ -169,7 +169,7 @@ final class EntryPrefetcher {
         while (!tasks.isEmpty() && tasks.element().results != null) {
             results.addAll(Objects.requireNonNull(tasks.remove().results));
         }
-        group.markChanged();
+        group.markProgressed();
     }
 
     private List<Result> prefetchEntries(SourceStore store, List<Request> requests) {

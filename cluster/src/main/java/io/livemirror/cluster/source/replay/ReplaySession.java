@@ -144,11 +144,7 @@ public final class ReplaySession {
             return;
         }
         updateUploader(control);
-        long prefetchedIndex =
-                prefetcher.advancePrefetch(store, tail, submittedIndex, appliedIndex, replayer.getCpuNanos());
-        long admittedIndex = pacedEntries.admitEntries(submittedIndex, submittedState, committed.getBoundaryIndex());
-        submitEntries(Math.min(prefetchedIndex, admittedIndex));
-        entryShare.shrinkTo(reader.discardLoadedEntries() + countExcessBytes(submittedIndex));
+        feedStore();
         if (clock.getMicros() >= nextTickMicros && !replayer.hasPendingTick()) {
             nextTickMicros = clock.getMicros() + TICK_MICROS;
             progressMicros = replayer.isPaused() ? progressMicros : clock.getMicros();
@@ -167,6 +163,15 @@ public final class ReplaySession {
             // The replay thread can be blocked in a read from a stalled object store.
             updateCheckpointDue(horizonMicros);
         }
+    }
+
+    /** The part of {@link #advanceReplay} that passes entries to the store, which must have been restored. */
+    public void feedStore() {
+        long prefetchedIndex = prefetcher.advancePrefetch(
+                Objects.requireNonNull(store), tail, submittedIndex, appliedIndex, replayer.getCpuNanos());
+        long admittedIndex = pacedEntries.admitEntries(submittedIndex, submittedState, committed.getBoundaryIndex());
+        submitEntries(Math.min(prefetchedIndex, admittedIndex));
+        entryShare.shrinkTo(reader.discardLoadedEntries() + countExcessBytes(submittedIndex));
     }
 
     /**
@@ -405,9 +410,24 @@ public final class ReplaySession {
                 }
             }
             if (submittedIndex > previousIndex) {
-                replayer.submit(new Replayer.Work(items, submittedIndex, submittedState));
+                submitWork(new Replayer.Work(items, submittedIndex, submittedState), previousIndex);
             }
         }
+    }
+
+    private void submitWork(Replayer.Work work, long previousIndex) {
+        if (applying && appliedIndex == previousIndex && replayer.tryApplyHeartbeats(work)) {
+            recordApplied(work);
+        } else {
+            replayer.submit(work);
+        }
+    }
+
+    private void recordApplied(Replayer.Work work) {
+        applying = true;
+        progressMicros = clock.getMicros();
+        appliedIndex = work.lastIndex();
+        appliedState = work.state();
     }
 
     private long countExcessBytes(long endIndex) {
@@ -497,11 +517,8 @@ public final class ReplaySession {
 
         @Override
         public void onApplied(Replayer.Work work) {
-            applying = true;
-            progressMicros = clock.getMicros();
-            appliedIndex = work.lastIndex();
-            appliedState = work.state();
-            group.markChanged();
+            recordApplied(work);
+            group.markProgressed();
         }
 
         @Override

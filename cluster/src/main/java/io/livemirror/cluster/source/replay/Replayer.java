@@ -40,7 +40,7 @@ final class Replayer implements StoreListener {
     private final int sourceId;
     private final ReplayEnvironment environment;
     private final Listener listener;
-    private final Executor executor;
+    private final SerialExecutor executor;
     private final Queue<Work> queuedWork = new ArrayDeque<>();
     private final AtomicBoolean runScheduled = new AtomicBoolean();
     private final AtomicLong cpuNanos = new AtomicLong();
@@ -146,6 +146,27 @@ final class Replayer implements StoreListener {
 
     void submit(Work work) {
         execute(_ -> queuedWork.add(work));
+    }
+
+    /**
+     * Applies {@code work} on the calling thread, if it has only heartbeats and the store is idle. That touches no table and
+     * wakes no thread. The listener is not told.
+     */
+    boolean tryApplyHeartbeats(Work work) {
+        for (Item item : work.items()) {
+            if (!(item.entry() instanceof SourceEntry.Changes changes) || changes.startIndex() < changes.endIndex()) {
+                return false;
+            }
+        }
+        return executor.tryRunInline(() -> {
+            SourceStore openStore = store;
+            // The first state with tables can drop some.
+            if (openStore == null || !queuedWork.isEmpty() || appliedState.catalogVersion() == 0) {
+                return false;
+            }
+            publishWork(openStore, work);
+            return true;
+        });
     }
 
     /** A replica that gets little CPU would otherwise spend its turns on a growing queue of ticks. */
@@ -296,11 +317,15 @@ final class Replayer implements StoreListener {
             // The restored checkpoint has the dropped tables that leases needed when it was written.
             openStore.dropTablesExcept(state.tableVersions().keySet());
         }
-        openStore.advanceWatermark(
-                state.finished() ? Long.MAX_VALUE : state.progress().watermarkMicros());
-        appliedIndex = work.lastIndex();
-        appliedState = state;
+        publishWork(openStore, work);
         report(() -> listener.onApplied(work));
+    }
+
+    private void publishWork(SourceStore openStore, Work work) {
+        appliedIndex = work.lastIndex();
+        appliedState = work.state();
+        openStore.advanceWatermark(
+                appliedState.finished() ? Long.MAX_VALUE : appliedState.progress().watermarkMicros());
     }
 
     private void applyItem(SourceStore openStore, Item item) {

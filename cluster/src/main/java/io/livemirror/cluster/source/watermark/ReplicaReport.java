@@ -57,6 +57,12 @@ public record ReplicaReport(
                         previous.trace));
     }
 
+    public ReplicaReport withProgress(
+            SourceProgress applied, SourceProgress saved, long newAnomalyCount, @Nullable LagTrace newTrace) {
+        return new ReplicaReport(sourceId, leaderNodeId, recoveryEpoch, serving, isWarming, finished, applied, saved.sequence(),
+                saved.watermarkMicros(), catalogVersion, hasSender, isStarved, newAnomalyCount, error, isCorruptionError, newTrace);
+    }
+
     /** Returns the highest timestamp that can be pinned. */
     long getPinnableMicros() {
         return finished ? SourceWatermark.FINISHED_WATERMARK : progress.watermarkMicros();

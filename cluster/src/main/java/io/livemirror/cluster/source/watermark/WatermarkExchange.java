@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.watermark;
 
+import java.util.LinkedHashMap;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogExchange;
 import io.livemirror.catalog.NodeDefinition;
@@ -53,7 +54,7 @@ public final class WatermarkExchange {
     private final long horizonGraceMicros;
     private final WatermarkTable table;
     private final ClusterPins pins;
-    private final SortedMap<Integer, ReplicaReport> replicas = new TreeMap<>();
+    private final Map<Integer, ReplicaReport> replicas = new LinkedHashMap<>();
     private final List<ReplicaReport> unpublishedReplicas = new ArrayList<>();
     private final SortedMap<Integer, Neighbor> neighbors = new TreeMap<>();
     private final SortedMap<Long, HeldReport> heldReports = new TreeMap<>();
@@ -162,6 +163,13 @@ public final class WatermarkExchange {
             hasNewState |= previous == null || report.isUrgentAfter(previous);
             hasNewErrors |= !Objects.equals(report.error(), previous == null ? null : previous.error());
         }
+    }
+
+    /** Like {@link #putReport}, for one that differs from the last only by {@link ReplicaReport#withProgress}. */
+    public void putProgress(ReplicaReport report, boolean hasApplied) {
+        replicas.put(report.sourceId(), report);
+        unpublishedReplicas.add(report);
+        hasNewState |= hasApplied;
     }
 
     /** Sends what is due, and returns the nanoseconds until more is. */
