@@ -38,6 +38,10 @@ record NodeReport(
 
     /** A report replaces the earlier ones with its key. */
     long getKey() {
+        return computeKey(nodeId, hasErrors);
+    }
+
+    static long computeKey(int nodeId, boolean hasErrors) {
         return 2L * nodeId + (hasErrors ? 1 : 0);
     }
 

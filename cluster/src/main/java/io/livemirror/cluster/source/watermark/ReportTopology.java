@@ -11,12 +11,12 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The nodes with which one node exchanges reports. In a small cluster those are all that can hold replicas. A larger one has
+ * The nodes with which one node exchanges reports. In a cluster of up to 32, those are all that can hold replicas. A larger one has
  * {@link ReportGroups}. A member talks only to its group's two aggregators, and an aggregator also to those of its
  * <em>plane</em>, which has one of each group. So two paths with no node in common connect any two members.
  *
  * @param groupIds the nodes whose reports {@link Scope#GROUP} includes
- * @param maxNeighborCount that of the busiest node, without gateway-only nodes
+ * @param tickMicros grows with the neighbors of the busiest node, without gateway-only nodes, which bounds its packets
  * @param planeIndex this node's plane if it is an aggregator, or {@link #NO_PLANE}
  * @param awaitedIds the neighbors that send to this aggregator in each tick of its plane
  * @param backupIds the next group's aggregators, which a member asks while its own are silent
@@ -24,14 +24,24 @@ import java.util.Set;
 record ReportTopology(
         Map<Integer, Link> links,
         Set<Integer> groupIds,
-        int maxNeighborCount,
+        long tickMicros,
         int planeIndex,
         Set<Integer> awaitedIds,
         List<Integer> backupIds) {
     static final int NO_PLANE = -1;
 
-    /** Up to this size, an aggregator would have as many neighbors as each node has without any. */
-    private static final int MAX_DIRECT_NODE_COUNT = 6;
+    /** A node sends at most 2,000 reports a second to its group and its plane, or to nodes outside the topology. */
+    static final long TICK_MICROS_PER_NEIGHBOR = 500;
+
+    /** A direct report has only the node's own state, and costs less. */
+    private static final long DIRECT_TICK_MICROS_PER_NEIGHBOR = 150;
+
+    private static final long MIN_TICK_MICROS = 1_000;
+
+    /** Above this size, a report would wait longer for its tick than it takes through two aggregators. */
+    private static final int MAX_DIRECT_NODE_COUNT = 32;
+
+    private static final int LEVEL_4_MAX_DIRECT_NODE_COUNT = 6;
 
     /** Whose reports a neighbor gets. */
     enum Scope {
@@ -57,7 +67,8 @@ record ReportTopology(
                 .filter(node -> hasLevel3 && node.gatewayOnly())
                 .map(NodeDefinition::id)
                 .toList();
-        if (hosts.size() <= MAX_DIRECT_NODE_COUNT || !catalog.nodes().containsKey(nodeId)) {
+        int maxDirectCount = catalog.features().hasLevel5() ? MAX_DIRECT_NODE_COUNT : LEVEL_4_MAX_DIRECT_NODE_COUNT;
+        if (hosts.size() <= maxDirectCount || !catalog.nodes().containsKey(nodeId)) {
             return computeDirect(nodeId, hosts, subscriberIds);
         }
         List<Group> groups = ReportGroups.divideNodes(hosts, subscriberIds, hasLevel3);
@@ -84,7 +95,7 @@ record ReportTopology(
         return new ReportTopology(
                 links,
                 own.nodeIds(),
-                Math.ceilDiv(hosts.size(), groups.size()) + groups.size() - 1,
+                TICK_MICROS_PER_NEIGHBOR * (Math.ceilDiv(hosts.size(), groups.size()) + groups.size() - 1),
                 planeIndex,
                 awaitedIds,
                 hasLevel3 && planeIndex == NO_PLANE && groups.size() > 1
@@ -109,7 +120,7 @@ record ReportTopology(
         return new ReportTopology(
                 links,
                 groupIds,
-                Math.max(hosts.size() - 1, subscriberIds.isEmpty() ? 0 : 1),
+                Math.max(MIN_TICK_MICROS, DIRECT_TICK_MICROS_PER_NEIGHBOR * (hosts.size() - 1)),
                 NO_PLANE,
                 Set.of(),
                 List.of());

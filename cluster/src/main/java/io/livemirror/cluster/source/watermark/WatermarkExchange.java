@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.watermark;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogExchange;
@@ -40,8 +41,8 @@ public final class WatermarkExchange {
     private static final long REQUEST_MICROS = TimeUnit.SECONDS.toMicros(1);
     private static final int ROUNDS_PER_ERROR_REPORT = 5;
 
-    /** The tick grows with the neighbors of the busiest node, which bounds the packets that any node sends and receives. */
-    private static final long TICK_MICROS_PER_NEIGHBOR = 500;
+    /** A report has all the node's replicas, so their number bounds the rate too. */
+    private static final long TICK_MICROS_PER_REPLICA = 5;
 
     /** A change that is not urgent is sent after this delay, so that gateways learn in which stage a batch has stalled. */
     private static final long MAX_CHANGE_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
@@ -58,6 +59,8 @@ public final class WatermarkExchange {
     private final List<ReplicaReport> unpublishedReplicas = new ArrayList<>();
     private final SortedMap<Integer, Neighbor> neighbors = new TreeMap<>();
     private final SortedMap<Long, HeldReport> heldReports = new TreeMap<>();
+    private final SortedMap<Long, HeldReport> ownReports;
+
     /** When each node's report last arrived along the topology. */
     private final Map<Integer, Long> relayMicros = new HashMap<>();
 
@@ -104,6 +107,7 @@ public final class WatermarkExchange {
         this.catalog = catalog;
         this.pins = pins;
         nodeId = transport.getLocalNodeId();
+        ownReports = heldReports.subMap(NodeReport.computeKey(nodeId, false), NodeReport.computeKey(nodeId + 1, false));
         horizonGraceMicros = TimeUnit.MICROSECONDS.convert(horizonGrace);
         linkMicros = clock.getMicros();
         linkOrBackupMicros = linkMicros;
@@ -146,7 +150,7 @@ public final class WatermarkExchange {
     public void setCatalog(Catalog newCatalog) {
         catalog = newCatalog;
         topology = ReportTopology.computeFor(nodeId, catalog);
-        schedule = new ReportSchedule(getTickMicros(), topology.planeIndex());
+        schedule = new ReportSchedule(topology.tickMicros(), topology.planeIndex());
         pins.setMemberIds(catalog.nodes().keySet());
         replicas.keySet().retainAll(catalog.sources().keySet());
         relayMicros.keySet().retainAll(catalog.nodes().keySet());
@@ -199,7 +203,7 @@ public final class WatermarkExchange {
         long additionalIntervalMicros = 0;
         for (Neighbor neighbor : neighbors.values()) {
             usesSchedule |= isLive && neighbor.isScheduled();
-            additionalIntervalMicros += neighbor.isAdditional && neighbor.isSubscribed ? TICK_MICROS_PER_NEIGHBOR : 0;
+            additionalIntervalMicros += neighbor.isAdditional && neighbor.isSubscribed ? ReportTopology.TICK_MICROS_PER_NEIGHBOR : 0;
         }
         Set<Trigger> triggers =
                 usesSchedule ? schedule.pollTriggers(neighbors.values(), clock.getWallMicros(), nowMicros) : Set.of();
@@ -233,7 +237,7 @@ public final class WatermarkExchange {
     }
 
     private long getTickMicros() {
-        return TICK_MICROS_PER_NEIGHBOR * topology.maxNeighborCount();
+        return Math.max(topology.tickMicros(), TICK_MICROS_PER_REPLICA * replicas.size());
     }
 
     private void startRound(long nowMicros) {
@@ -304,7 +308,7 @@ public final class WatermarkExchange {
 
     private boolean hasUnsentReport(Neighbor neighbor) {
         if (neighbor.sentSequence < sequence) {
-            for (HeldReport held : heldReports.values()) {
+            for (HeldReport held : listCandidateReports(neighbor)) {
                 if (isUnsent(held, neighbor)) {
                     return true;
                 }
@@ -312,6 +316,10 @@ public final class WatermarkExchange {
             neighbor.sentSequence = sequence;
         }
         return false;
+    }
+
+    private Collection<HeldReport> listCandidateReports(Neighbor neighbor) {
+        return (neighbor.link.scope() == ReportTopology.Scope.OWN ? ownReports : heldReports).values();
     }
 
     private boolean isUnsent(HeldReport held, Neighbor neighbor) {
@@ -366,7 +374,7 @@ public final class WatermarkExchange {
 
     private void sendMessage(int peerId, Neighbor neighbor, long nowMicros) {
         List<NodeReport> reports = new ArrayList<>();
-        for (HeldReport held : heldReports.values()) {
+        for (HeldReport held : listCandidateReports(neighbor)) {
             if (isUnsent(held, neighbor) && held.report.nodeId() != peerId) {
                 reports.add(held.report);
             }

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.cluster.source.LagStage;
@@ -39,6 +40,25 @@ class LagStagesTest {
                 SourceStatus status = table.getStatuses().getFirst();
                 assertThat(status.lagMicrosByStage().values().stream().reduce(Long::sum))
                         .contains(status.lagMicros());
+            }
+        }
+    }
+
+    @Test
+    void intervalBetweenBatchesCountsForTheSender() {
+        try (SimulatedCluster cluster = new SimulatedCluster(1, 3)) {
+            cluster.sendIntervalNanos = 40 * Scheduler.MILLISECOND;
+            cluster.addSender().generates = false;
+            cluster.raiseFeatureLevel();
+            cluster.waitUntil("the cluster has started", cluster::isSettled);
+            cluster.nodes.forEach(node -> node.addedWriteNanos = 8 * Scheduler.MILLISECOND);
+
+            runQueries(cluster, 500);
+
+            for (SimulatedNode node : cluster.nodes) {
+                SnapshotAges ages = node.process.sourceNode.getWatermarks().getLagAnalyzer().getAllAges();
+                assertThat(ages.getTotalSeconds(LagStage.SYNC) / ages.getCountsBySourceId().get(cluster.senders.getFirst().sourceId))
+                        .isBetween(0.005, 0.012);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.livemirror.cluster.source.simulation;
 
+import io.livemirror.protocol.transport.FeatureRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.catalog.NodeDefinition;
@@ -20,9 +21,38 @@ class LargeClusterTest {
 
     private static final List<Integer> SECOND_AGGREGATOR_IDS = List.of(5, 7);
 
+    /** At feature level 4, aggregators start at 7 nodes, which keeps these simulations small. */
+    private int featureLevel = 4;
+
+    @Test
+    void gatewayLearnsAWatermarkInOneHopWhileAThirdOfTheNodesIsPaused() {
+        featureLevel = 5;
+        try (SimulatedCluster cluster = startCluster(24, 1, _ -> 0, _ -> false)) {
+            cluster.network.minimumDelayNanos = 1_500_000;
+            cluster.network.maximumDelayNanos = 100_000;
+            cluster.moveSource(cluster.senders.getFirst().sourceId, List.of(2, 3, 5));
+            cluster.waitUntil("the source has moved", cluster::isSettled);
+            subscribeAllNodes(cluster);
+            cluster.nodes.stream().filter(node -> node.id % 3 == 1).forEach(node -> node.process.pause());
+
+            assertThat(measureReportDelays(cluster, 24).getAverage()).isBetween(1_000.0, 3_000.0);
+            assertThat(cluster.network.controlMessageCounts.values()).allMatch(count -> count < 7_000);
+        }
+    }
+
+    @Test
+    void reportsContinueWhileTheFeatureLevelRises() {
+        try (SimulatedCluster cluster = startCluster(16, 5, _ -> 0, _ -> false)) {
+            cluster.raiseFeatureLevel();
+
+            assertThat(measureLags(cluster, 1_500).getMax()).isLessThan(LIMIT_MICROS);
+        }
+    }
+
     @ParameterizedTest
-    @CsvSource({"1, 0", "1, 1", "5, 0", "5, 1", "5, 2"})
-    void lossOfAZoneStopsNoSource(int consecutiveIdCount, int lostZone) {
+    @CsvSource({"4, 1, 0", "4, 1, 1", "4, 5, 0", "4, 5, 1", "4, 5, 2", "5, 1, 0"})
+    void lossOfAZoneStopsNoSource(int level, int consecutiveIdCount, int lostZone) {
+        featureLevel = level;
         IntFunction<Integer> zones = nodeId -> (nodeId - 1) / consecutiveIdCount % 3;
         try (SimulatedCluster cluster = startCluster(15, 5, zones, _ -> false)) {
             cluster.nodes.stream()
@@ -34,21 +64,14 @@ class LargeClusterTest {
 
     @Test
     void reportWaitsForNoTickAtAnAggregator() {
+        featureLevel = 5;
         try (SimulatedCluster cluster = startCluster(36, 1, _ -> 0, _ -> false)) {
             cluster.network.maximumDelayNanos = Scheduler.MILLISECOND / 10;
             cluster.moveSource(cluster.senders.getFirst().sourceId, List.of(2, 3, 1));
             cluster.waitUntil("the source has moved", cluster::isSettled);
             subscribeAllNodes(cluster);
-            LongSummaryStatistics delays = new LongSummaryStatistics();
-            while (delays.getCount() < 1_000) {
-                cluster.scheduler.runFor(Scheduler.MILLISECOND * 7 / 10);
-                delays.accept(Math.max(
-                                cluster.snapshotChecker.chooseSnapshot(cluster.getNode(2)),
-                                cluster.snapshotChecker.chooseSnapshot(cluster.getNode(3)))
-                        - cluster.snapshotChecker.chooseSnapshot(cluster.getNode(36)));
-            }
             long tickMicros = 5_500;
-            assertThat(delays.getAverage()).isBetween(0.0, tickMicros / 2.0);
+            assertThat(measureReportDelays(cluster, 36).getAverage()).isBetween(0.0, tickMicros / 2.0);
         }
     }
 
@@ -117,7 +140,20 @@ class LargeClusterTest {
         }
     }
 
-    private static SimulatedCluster startCluster(
+    /** Samples how far the snapshot of {@code gatewayId} is behind that of the source's replicas, on nodes 2 and 3. */
+    private static LongSummaryStatistics measureReportDelays(SimulatedCluster cluster, int gatewayId) {
+        LongSummaryStatistics delays = new LongSummaryStatistics();
+        while (delays.getCount() < 1_000) {
+            cluster.scheduler.runFor(Scheduler.MILLISECOND * 7 / 10);
+            delays.accept(Math.max(
+                            cluster.snapshotChecker.chooseSnapshot(cluster.getNode(2)),
+                            cluster.snapshotChecker.chooseSnapshot(cluster.getNode(3)))
+                    - cluster.snapshotChecker.chooseSnapshot(cluster.getNode(gatewayId)));
+        }
+        return delays;
+    }
+
+    private SimulatedCluster startCluster(
             int nodeCount, int sourceCount, IntFunction<Integer> zones, IntPredicate isGatewayOnly) {
         SimulatedCluster cluster = new SimulatedCluster(1, nodeCount);
         cluster.sendIntervalNanos = 4 * Scheduler.MILLISECOND;
@@ -131,7 +167,7 @@ class LargeClusterTest {
                 "zone-" + zones.apply(node.id),
                 false,
                 isGatewayOnly.test(node.id)))));
-        cluster.raiseFeatureLevel();
+        cluster.updateCatalog(editor -> cluster.nodes.forEach(node -> editor.registerFeatures(node.id, new FeatureRange(4, featureLevel))));
         while (cluster.senders.size() < sourceCount) {
             cluster.addSender();
         }

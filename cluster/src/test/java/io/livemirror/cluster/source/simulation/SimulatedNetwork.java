@@ -25,6 +25,7 @@ final class SimulatedNetwork {
 
     final List<Runnable> redeliveries = new ArrayList<>();
     double reorderProbability;
+    long minimumDelayNanos = 20_000;
     long maximumDelayNanos = Scheduler.MILLISECOND;
 
     private final Scheduler scheduler;
@@ -89,7 +90,7 @@ final class SimulatedNetwork {
     }
 
     long drawDelayNanos() {
-        return 20_000 + scheduler.random.nextLong(maximumDelayNanos);
+        return minimumDelayNanos + scheduler.random.nextLong(maximumDelayNanos);
     }
 
     private final class Endpoint implements Transport {

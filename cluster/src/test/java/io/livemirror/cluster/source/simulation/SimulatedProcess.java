@@ -52,7 +52,7 @@ final class SimulatedProcess implements CatalogExchange.StoreReader {
     private final List<Runnable> pausedTasks = new ArrayList<>();
     private final Queue<Runnable> storageTasks = new ArrayDeque<>();
     private final FaultyObjectStore objectStore;
-    private final SimulatedReplayThreads replayThreads;
+    final SimulatedReplayThreads replayThreads;
     private final CatalogExchange exchange;
     private boolean running = true;
     private boolean paused;

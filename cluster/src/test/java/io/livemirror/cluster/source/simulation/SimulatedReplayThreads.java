@@ -13,6 +13,7 @@ final class SimulatedReplayThreads implements ReplayThreads {
     private final Scheduler scheduler;
     private final SimulatedNode node;
     private final Executor processExecutor;
+    int taskCount;
     private int busyThreadCount;
     private long cpuNanos;
 
@@ -27,6 +28,7 @@ final class SimulatedReplayThreads implements ReplayThreads {
 
     @Override
     public void executeTask(Priority priority, Runnable task) {
+        taskCount++;
         int threadCount = Long.signum(pendingNanos);
         busyThreadCount += threadCount;
         long delayNanos = (priority == Priority.CATCH_UP ? node.lowPriorityDelayNanos : 0)
