@@ -51,15 +51,16 @@ class OpenTransactionCheckpointTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void previousCheckpointIsCommittedInsideTheTransaction(boolean restartsNodes) {
-        cluster.nodes.forEach(node -> node.maximumBackgroundNanos = 3 * Scheduler.SECOND);
-        for (int count = 0; count < 100; count++) {
-            sender.addTransaction(BulkSender.ROW_BYTES);
-            cluster.scheduler.runFor(100 * Scheduler.MILLISECOND);
-        }
+        waitForCheckpoint(1);
+        cluster.scheduler.runFor(10 * Scheduler.SECOND);
+        // The next checkpoint is due with the next change, and cannot end before the transaction is open.
+        cluster.nodes.forEach(node -> node.addedBackgroundNanos = 2 * Scheduler.SECOND);
+        sender.addTransaction(BulkSender.ROW_BYTES);
+        cluster.scheduler.runFor(500 * Scheduler.MILLISECOND);
         openTransactionAfterCommit();
         long lastIndex = getLeaderLog().getLastIndex();
-        cluster.nodes.forEach(node -> node.maximumBackgroundNanos = Scheduler.MILLISECOND);
-        waitForCheckpoint(102);
+        cluster.nodes.forEach(node -> node.addedBackgroundNanos = 0);
+        waitForCheckpoint(3);
         cluster.scheduler.runFor(30 * Scheduler.SECOND);
         GroupLog log = getLeaderLog();
         assertThat(LongStream.rangeClosed(lastIndex + 1, log.getLastIndex()))

@@ -20,6 +20,7 @@ final class SimulatedNode implements Clock {
     long wallOffsetMicros;
     long maximumWriteNanos = HEALTHY_LATENCY_NANOS;
     long addedWriteNanos;
+    long addedBackgroundNanos;
     long maximumReplayNanos = HEALTHY_LATENCY_NANOS;
     long lowPriorityDelayNanos;
     long replayNanosPerChange;
