@@ -5,13 +5,13 @@ package io.livemirror.client;
  * See journal/decisions/no-timers.md. Not thread-safe.
  */
 final class BatchCadence {
-    private static final long MAX_INTERVAL_MICROS = Long.getLong("x.max", 20_000);
+    private static final long MAX_INTERVAL_MICROS = 20_000;
 
     /** One client sends a node a batch at most once per this interval, until each writer has the longest one. */
-    private static final long MICROS_PER_WRITER = Long.getLong("x.writer", 30);
+    private static final long MICROS_PER_WRITER = 30;
 
     /** Fewer unsaved batches are only the latency of the network, the disks and the acknowledgement. */
-    private static final int MAX_UNSAVED_BATCH_COUNT = Integer.getInteger("x.unsaved", 4);
+    private static final int MAX_UNSAVED_BATCH_COUNT = 4;
 
     /** The fixed cost is a small share for a writer that fills a batch of this size in {@link #LARGE_BATCH_MICROS}. */
     private static final int LARGE_BATCH_BYTES = 16 << 10;

@@ -1,6 +1,5 @@
 package io.livemirror.client;
 
-import java.util.concurrent.locks.LockSupport;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.ingest.DeliveryController;
 import io.livemirror.protocol.ingest.Envelope;
@@ -18,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs all senders of a client on one network thread, over one session per node. */
 final class SenderLoop implements SenderNetwork {
     /** Batches that follow a frame this closely share the next one, because a packet costs far more than its bytes. */
-    private static final long MIN_FRAME_INTERVAL_NANOS = Long.getLong("x.frame", 250_000);
+    private static final long MIN_FRAME_INTERVAL_NANOS = 250_000;
 
     private static final int MEMBER_COUNT = 3;
 

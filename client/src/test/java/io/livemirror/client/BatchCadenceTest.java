@@ -14,8 +14,10 @@ class BatchCadenceTest {
     void intervalGrowsWithTheWritersAndTheQueue(int writerCount, int unsavedBatchCount, long expectedMicros) {
         cadence.recordBatch(-7, 100);
 
-        assertThat(cadence.isBatchDue(expectedMicros - 8, writerCount, unsavedBatchCount)).isFalse();
-        assertThat(cadence.isBatchDue(expectedMicros - 7, writerCount, unsavedBatchCount)).isTrue();
+        assertThat(cadence.isBatchDue(expectedMicros - 8, writerCount, unsavedBatchCount))
+                .isFalse();
+        assertThat(cadence.isBatchDue(expectedMicros - 7, writerCount, unsavedBatchCount))
+                .isTrue();
     }
 
     @Test

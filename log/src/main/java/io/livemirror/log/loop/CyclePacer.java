@@ -7,9 +7,9 @@ package io.livemirror.log.loop;
  */
 final class CyclePacer {
     private static final long SAMPLE_NANOS = 20_000_000;
-    private static final double MAX_UNPACED_LOAD = Long.getLong("x.lo", 20) / 100.0;
-    private static final double FULLY_PACED_LOAD = Long.getLong("x.hi", 60) / 100.0;
-    private static final long MAX_PERIOD_NANOS = Long.getLong("x.period", 1_000_000);
+    private static final double MAX_UNPACED_LOAD = 0.2;
+    private static final double FULLY_PACED_LOAD = 0.6;
+    private static final long MAX_PERIOD_NANOS = 1_000_000;
 
     private long sampleStartNanos;
     private long busyNanos;

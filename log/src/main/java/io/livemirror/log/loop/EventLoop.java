@@ -27,7 +27,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean idle = new AtomicBoolean();
     private final String threadName;
-    
+
     private final ChannelPoller poller = new ChannelPoller();
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile @Nullable Thread thread;
@@ -36,7 +36,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     /** Creates a loop that stops and calls {@code fatalErrorHandler} if a task or a cycle throws. */
     public EventLoop(String threadName, Consumer<Throwable> fatalErrorHandler) {
         this.threadName = threadName;
-        
+
         this.fatalErrorHandler = fatalErrorHandler;
     }
 

@@ -1,10 +1,10 @@
 package io.livemirror.log.loop;
 
-import java.util.function.BooleanSupplier;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** Runs tasks one at a time, in order, on a shared executor. A running task sees the writes of all earlier ones. */
 public final class SerialExecutor implements Executor {

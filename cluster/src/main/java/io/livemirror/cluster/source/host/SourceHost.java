@@ -93,7 +93,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
                 fatalErrorHandler.accept(cause);
             }
         };
-        loop = new EventLoop("log",  onFailure);
+        loop = new EventLoop("log", onFailure);
         transport.assignChannel(Channel.LOG, loop.getPoller());
         transport.assignChannel(Channel.CONTROL, loop.getPoller());
         writeExecutor = createPool("log-write-", 1, onFailure);

@@ -12,11 +12,7 @@ import java.time.Duration;
  * @param horizonGrace how long after the cluster watermark has passed a timestamp it can still be pinned
  */
 public record SourceHostOptions(
-        Path logDirectory,
-        LogOptions log,
-        int replayThreadCount,
-        Duration checkpointInterval,
-        Duration horizonGrace) {
+        Path logDirectory, LogOptions log, int replayThreadCount, Duration checkpointInterval, Duration horizonGrace) {
     public static final int DEFAULT_CHECKPOINT_INTERVAL_SECONDS = 10;
 
     public static SourceHostOptions createDefault(Path logDirectory, long logBudgetBytes) {

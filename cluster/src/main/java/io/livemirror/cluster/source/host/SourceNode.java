@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.host;
 
-import java.util.LinkedHashMap;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.Placement;
@@ -46,6 +45,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -192,8 +192,8 @@ public final class SourceNode implements IngestService, ServingStores {
         List<IncomingMessage> messages = new ArrayList<>(frame.envelopes().size());
         for (Envelope envelope : frame.envelopes()) {
             boolean keepsDecoded = !hasSeveralBacklogs && stores.containsKey(envelope.sourceId());
-            messages.add(
-                    new IncomingMessage(link, envelope, frame.clockOffsetMicros(), arrivalMicros, keepsDecoded, ingestEnvironment));
+            messages.add(new IncomingMessage(
+                    link, envelope, frame.clockOffsetMicros(), arrivalMicros, keepsDecoded, ingestEnvironment));
         }
         logExecutor.execute(() -> {
             senderLinks.add(link);

@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.host;
 
-import io.livemirror.cluster.source.watermark.LagTracer;
 import io.livemirror.catalog.Placement;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
@@ -16,6 +15,7 @@ import io.livemirror.cluster.source.replay.ReplaySession;
 import io.livemirror.cluster.source.replay.ReplayThreads.Priority;
 import io.livemirror.cluster.source.replay.StarvationDetector;
 import io.livemirror.cluster.source.watermark.LagTrace;
+import io.livemirror.cluster.source.watermark.LagTracer;
 import io.livemirror.cluster.source.watermark.ReplicaReport;
 import io.livemirror.log.raft.ApplicationState;
 import io.livemirror.log.raft.GroupRecovery;
@@ -330,7 +330,10 @@ final class SourceReplica {
         SourceProgress saved = committed.getState().progress();
         LagTracer tracer = tail.getLagTracer();
         tracer.followWatermarks(
-                tail.getState().progress().watermarkMicros(), saved.watermarkMicros(), applied.watermarkMicros(), nowMicros);
+                tail.getState().progress().watermarkMicros(),
+                saved.watermarkMicros(),
+                applied.watermarkMicros(),
+                nowMicros);
         // The trace changes when a batch is appended too, but that matters only once the one before it is overdue.
         boolean isSyncOverdue =
                 previousLastIndex > group.getCommitIndex() && group.getLog().getLastIndex() > previousLastIndex;
@@ -339,7 +342,10 @@ final class SourceReplica {
             reportedCommitIndex = group.getCommitIndex();
             reportedAppliedIndex = session.getAppliedIndex();
             steadyReport = report.withProgress(
-                    applied, saved, Objects.requireNonNull(publishedStore).getAnomalyCount(), tracer.computeTrace(nowMicros));
+                    applied,
+                    saved,
+                    Objects.requireNonNull(publishedStore).getAnomalyCount(),
+                    tracer.computeTrace(nowMicros));
             node.getExchange().putProgress(steadyReport, hasApplied);
         }
         return true;
@@ -623,12 +629,15 @@ final class SourceReplica {
     }
 
     private @Nullable LagTrace updateLagTrace(SourceProgress applied) {
-        tail.getLagTracer().followWatermarks(
+        tail.getLagTracer()
+                .followWatermarks(
                         tail.getState().progress().watermarkMicros(),
                         committed.getState().progress().watermarkMicros(),
                         applied.watermarkMicros(),
                         node.getClock().getMicros());
-        return node.getCatalog().features().hasLevel3() ? tail.getLagTracer().computeTrace(node.getClock().getMicros()) : null;
+        return node.getCatalog().features().hasLevel3()
+                ? tail.getLagTracer().computeTrace(node.getClock().getMicros())
+                : null;
     }
 
     private static TargetMembership createTarget(Placement placement) {

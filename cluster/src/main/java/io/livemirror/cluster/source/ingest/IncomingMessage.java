@@ -28,13 +28,15 @@ public final class IncomingMessage {
     public IncomingMessage(
             SenderLink link,
             Envelope envelope,
-            long clockOffsetMicros, long arrivalMicros, boolean keepsDecoded,
+            long clockOffsetMicros,
+            long arrivalMicros,
+            boolean keepsDecoded,
             IngestEnvironment environment) {
         this.link = link;
         this.envelope = envelope;
         this.arrivalMicros = arrivalMicros;
         if (envelope.message() instanceof StreamMessage.Item item && item.kind() == StreamMessage.Item.BATCH) {
-            
+
             long createdMicros = Math.min(item.createdMicros() + clockOffsetMicros, arrivalMicros);
             ChangeStage.DELIVERY.recordDelay(1_000 * (arrivalMicros - createdMicros), envelope.sourceId());
             batch = new IncomingBatch(item.bytes(), SenderPosition.NONE, createdMicros);

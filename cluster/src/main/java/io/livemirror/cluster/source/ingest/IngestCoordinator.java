@@ -131,7 +131,11 @@ public final class IngestCoordinator {
             recordError(local.acknowledgeThrough(savedIndex));
         }
         for (RemoteStream stream : streams.values()) {
-            stream.reportState(group, tail.getState().epoch(), savedState, environment.clock().getMicros());
+            stream.reportState(
+                    group,
+                    tail.getState().epoch(),
+                    savedState,
+                    environment.clock().getMicros());
         }
         itemMemory.settleShare(
                 RemoteStream.computeWindowBytes(group), environment.clock().getMicros());

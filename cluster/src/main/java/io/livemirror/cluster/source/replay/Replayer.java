@@ -23,7 +23,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -325,7 +324,9 @@ final class Replayer implements StoreListener {
         appliedIndex = work.lastIndex();
         appliedState = work.state();
         openStore.advanceWatermark(
-                appliedState.finished() ? Long.MAX_VALUE : appliedState.progress().watermarkMicros());
+                appliedState.finished()
+                        ? Long.MAX_VALUE
+                        : appliedState.progress().watermarkMicros());
     }
 
     private void applyItem(SourceStore openStore, Item item) {

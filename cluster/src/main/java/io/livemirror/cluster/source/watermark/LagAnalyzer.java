@@ -91,7 +91,9 @@ public final class LagAnalyzer {
         // The bound on the transit counts each hop as a round trip, and the wall clocks can disagree.
         long maxTransitMicros = Math.max(0, peer.receiptMicros - peer.report.createdMicros());
         long transitMicros = Math.clamp(
-                clock.getWallMicros() - clock.getMicros() - peer.wallOffsetMicros, maxTransitMicros / 2, maxTransitMicros);
+                clock.getWallMicros() - clock.getMicros() - peer.wallOffsetMicros,
+                maxTransitMicros / 2,
+                maxTransitMicros);
         long ageMicros = clock.getMicros() - peer.receiptMicros;
         // A newer state can be waiting for its tick, which takes half of one on average.
         long tickWaitMicros = Math.min(ageMicros, reportTickMicros / 2);

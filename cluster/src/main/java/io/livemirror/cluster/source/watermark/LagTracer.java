@@ -44,8 +44,7 @@ public final class LagTracer {
     }
 
     /** Follows the replica's three watermarks. */
-    public void followWatermarks(
-            long appendedWatermark, long savedWatermark, long appliedWatermark, long nowMicros) {
+    public void followWatermarks(long appendedWatermark, long savedWatermark, long appliedWatermark, long nowMicros) {
         if (appendedWatermark < sampledWatermark) {
             unsavedSamples.removeIf(sample -> sample.watermark > appendedWatermark);
             savedSamples.removeIf(sample -> sample.watermark > appendedWatermark);
@@ -104,9 +103,9 @@ public final class LagTracer {
         samples.addLast(sample);
     }
 
-    private static LagTrace createTrace(Sample sample, long savedMicros, long endMicros, LagStage waitingStage, long nowMicros) {
-        long[] boundaries = {
-            sample.sentMicros, sample.arrivalMicros, sample.appendedMicros, savedMicros, endMicros };
+    private static LagTrace createTrace(
+            Sample sample, long savedMicros, long endMicros, LagStage waitingStage, long nowMicros) {
+        long[] boundaries = {sample.sentMicros, sample.arrivalMicros, sample.appendedMicros, savedMicros, endMicros};
         long[] durations = new long[boundaries.length - 1];
         long totalPausedMicros = 0;
         for (int index = 0; index < durations.length; index++) {

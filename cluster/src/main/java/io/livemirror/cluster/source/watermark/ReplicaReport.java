@@ -59,8 +59,23 @@ public record ReplicaReport(
 
     public ReplicaReport withProgress(
             SourceProgress applied, SourceProgress saved, long newAnomalyCount, @Nullable LagTrace newTrace) {
-        return new ReplicaReport(sourceId, leaderNodeId, recoveryEpoch, serving, isWarming, finished, applied, saved.sequence(),
-                saved.watermarkMicros(), catalogVersion, hasSender, isStarved, newAnomalyCount, error, isCorruptionError, newTrace);
+        return new ReplicaReport(
+                sourceId,
+                leaderNodeId,
+                recoveryEpoch,
+                serving,
+                isWarming,
+                finished,
+                applied,
+                saved.sequence(),
+                saved.watermarkMicros(),
+                catalogVersion,
+                hasSender,
+                isStarved,
+                newAnomalyCount,
+                error,
+                isCorruptionError,
+                newTrace);
     }
 
     /** Returns the highest timestamp that can be pinned. */

@@ -1,7 +1,5 @@
 package io.livemirror.cluster.source.watermark;
 
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogExchange;
 import io.livemirror.catalog.NodeDefinition;
@@ -17,8 +15,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -88,7 +88,7 @@ public final class WatermarkExchange {
     private long linkMicros;
 
     private long linkOrBackupMicros;
-    
+
     private long changeDueMicros = Long.MAX_VALUE;
 
     private record HeldReport(NodeReport report, long sequence, long receiptMicros) {}
@@ -193,7 +193,8 @@ public final class WatermarkExchange {
         hasNewState |= wasLive != (nowMicros <= demandEndMicros);
         long dueMicros = Math.min(nextRoundMicros, sendDueMessages(nowMicros));
         long delayMicros = dueMicros - nowMicros;
-        return TimeUnit.MICROSECONDS.toNanos(table.tryApplyChanges() ? delayMicros : Math.min(delayMicros, LOCK_RETRY_MICROS));
+        return TimeUnit.MICROSECONDS.toNanos(
+                table.tryApplyChanges() ? delayMicros : Math.min(delayMicros, LOCK_RETRY_MICROS));
     }
 
     /** Returns when the next one is due. */
@@ -203,7 +204,8 @@ public final class WatermarkExchange {
         long additionalIntervalMicros = 0;
         for (Neighbor neighbor : neighbors.values()) {
             usesSchedule |= isLive && neighbor.isScheduled();
-            additionalIntervalMicros += neighbor.isAdditional && neighbor.isSubscribed ? ReportTopology.TICK_MICROS_PER_NEIGHBOR : 0;
+            additionalIntervalMicros +=
+                    neighbor.isAdditional && neighbor.isSubscribed ? ReportTopology.TICK_MICROS_PER_NEIGHBOR : 0;
         }
         Set<Trigger> triggers =
                 usesSchedule ? schedule.pollTriggers(neighbors.values(), clock.getWallMicros(), nowMicros) : Set.of();

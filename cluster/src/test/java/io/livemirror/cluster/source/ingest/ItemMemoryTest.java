@@ -96,7 +96,9 @@ class ItemMemoryTest {
         final IncomingMessage message = new IncomingMessage(
                 null,
                 new Envelope(1, 1, new StreamMessage.Item(1, 1, 0, StreamMessage.Item.BATCH, new byte[ITEM_BYTES])),
-                0, 0, false,
+                0,
+                0,
+                false,
                 environment);
         final List<RemoteStream> streams = new ArrayList<>();
         final ItemMemory memory = new ItemMemory(environment.itemWindow().createShare(() -> {}), streams);

@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.simulation;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.cluster.source.LagStage;
@@ -8,6 +7,7 @@ import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.watermark.SnapshotAges;
 import io.livemirror.cluster.source.watermark.WatermarkTable;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -56,8 +56,10 @@ class LagStagesTest {
             runQueries(cluster, 500);
 
             for (SimulatedNode node : cluster.nodes) {
-                SnapshotAges ages = node.process.sourceNode.getWatermarks().getLagAnalyzer().getAllAges();
-                assertThat(ages.getTotalSeconds(LagStage.SYNC) / ages.getCountsBySourceId().get(cluster.senders.getFirst().sourceId))
+                SnapshotAges ages =
+                        node.process.sourceNode.getWatermarks().getLagAnalyzer().getAllAges();
+                assertThat(ages.getTotalSeconds(LagStage.SYNC)
+                                / ages.getCountsBySourceId().get(cluster.senders.getFirst().sourceId))
                         .isBetween(0.005, 0.012);
             }
         }

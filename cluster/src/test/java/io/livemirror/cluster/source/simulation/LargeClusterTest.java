@@ -1,9 +1,9 @@
 package io.livemirror.cluster.source.simulation;
 
-import io.livemirror.protocol.transport.FeatureRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.protocol.transport.FeatureRange;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntFunction;
@@ -167,7 +167,8 @@ class LargeClusterTest {
                 "zone-" + zones.apply(node.id),
                 false,
                 isGatewayOnly.test(node.id)))));
-        cluster.updateCatalog(editor -> cluster.nodes.forEach(node -> editor.registerFeatures(node.id, new FeatureRange(4, featureLevel))));
+        cluster.updateCatalog(editor ->
+                cluster.nodes.forEach(node -> editor.registerFeatures(node.id, new FeatureRange(4, featureLevel))));
         while (cluster.senders.size() < sourceCount) {
             cluster.addSender();
         }

@@ -65,7 +65,8 @@ final class SimulatedProcess implements CatalogExchange.StoreReader {
         replayThreads = new SimulatedReplayThreads(scheduler, node, this::runTask);
         cluster.senders.forEach(sender -> savedWatermarksAtStart.put(sender.sourceId, sender.savedWatermarkMicros));
         catalogs = new CatalogService(cluster.objectStore.reliableStore);
-        Executor backgroundExecutor = createExecutor(() -> node.addedBackgroundNanos, () -> node.maximumBackgroundNanos);
+        Executor backgroundExecutor =
+                createExecutor(() -> node.addedBackgroundNanos, () -> node.maximumBackgroundNanos);
         engine = new LocalStorageEngine(
                 new StorageConfiguration(
                         Path.of("spill"), node.storageMemoryBytes, 16, 64, 32, 48, Duration.ofMillis(200), 16),
