@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param reusedNames null if it is empty, as it is below feature level 3 and without a pushed source
  * @param indexes those of the mirrored tables; none below feature level 3
  * @param resourceGroups ordered by id, without the default group while that has its initial settings
+ * @param minLogReplicaCount as {@code admin log-replicas} has set it, or 0; it is 0 below feature level 5
+ * @param silentSources by source id; none below feature level 5
  */
 public record Catalog(
         long version,
@@ -45,7 +48,9 @@ public record Catalog(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReusedNames reusedNames,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SecondaryIndex> indexes,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<NamedSnapshot> snapshots,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ResourceGroup> resourceGroups) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ResourceGroup> resourceGroups,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int minLogReplicaCount,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<Integer, SilentSource> silentSources) {
     /** The name of the database and of its first administrator. */
     public static final String DEFAULT_NAME = "livemirror";
 
@@ -67,6 +72,7 @@ public record Catalog(
         indexes = indexes == null ? List.of() : List.copyOf(indexes);
         snapshots = snapshots == null ? List.of() : List.copyOf(snapshots);
         resourceGroups = resourceGroups == null ? List.of() : List.copyOf(resourceGroups);
+        silentSources = silentSources == null ? Collections.emptySortedMap() : copyMap(silentSources);
     }
 
     /** Returns version 1 of a new cluster, with the default schema and an administrator that has no password. */
@@ -92,12 +98,22 @@ public record Catalog(
                 null,
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                0,
+                new TreeMap<>());
     }
 
     /** Returns how many nodes should hold each source's log, if the cluster has that many. */
     public int getLogReplicaCount() {
-        return Math.max(MIN_LOG_REPLICA_COUNT, servingReplicaCount);
+        return Math.max(Math.max(MIN_LOG_REPLICA_COUNT, minLogReplicaCount), servingReplicaCount);
+    }
+
+    /** Returns the distinct timestamps of the snapshots that are kept for silent sources. */
+    public LongStream streamHeldSnapshots() {
+        return silentSources.values().stream()
+                .mapToLong(SilentSource::snapshotMicros)
+                .filter(micros -> micros != SilentSource.NO_SNAPSHOT)
+                .distinct();
     }
 
     public @Nullable TableDefinition findTable(String schemaName, String name) {

@@ -35,6 +35,8 @@ public final class CatalogEditor {
     private FeatureLevels features;
     private int nextId;
     private int servingReplicaCount;
+    private int minLogReplicaCount;
+    private SortedMap<Integer, SilentSource> silentSources;
 
     public CatalogEditor(Catalog base) {
         this.base = base;
@@ -55,6 +57,8 @@ public final class CatalogEditor {
         features = base.features();
         nextId = base.nextId();
         servingReplicaCount = base.servingReplicaCount();
+        minLogReplicaCount = base.minLogReplicaCount();
+        silentSources = base.silentSources();
     }
 
     /** Returns the catalog with the edits so far, and the version of the base. */
@@ -281,6 +285,14 @@ public final class CatalogEditor {
         servingReplicaCount = count;
     }
 
+    public void setMinLogReplicaCount(int count) {
+        minLogReplicaCount = count;
+    }
+
+    public void setSilentSources(SortedMap<Integer, SilentSource> sourcesById) {
+        silentSources = sourcesById;
+    }
+
     /** Returns the next version, or the base if nothing changed. */
     public Catalog build() {
         return getCatalog().equals(base) ? base : buildNextVersion(false);
@@ -333,6 +345,8 @@ public final class CatalogEditor {
         CatalogEditor moved = new CatalogEditor(base);
         moved.identity = identity;
         moved.features = features;
+        moved.minLogReplicaCount = minLogReplicaCount;
+        moved.silentSources = silentSources;
         // A source can be waiting for the name of a writable table.
         moved.workspaces =
                 workspaces.listTableNames().equals(base.getWorkspaces().listTableNames())
@@ -371,6 +385,8 @@ public final class CatalogEditor {
                         .filter(index -> tables.containsKey(index.tableId()))
                         .toList(),
                 snapshots,
-                List.copyOf(resourceGroups.values()));
+                List.copyOf(resourceGroups.values()),
+                minLogReplicaCount,
+                silentSources);
     }
 }

@@ -38,7 +38,9 @@ final class CatalogSharing {
                 next.reusedNames(),
                 next.indexes(),
                 next.snapshots(),
-                next.resourceGroups());
+                next.resourceGroups(),
+                next.minLogReplicaCount(),
+                next.silentSources());
     }
 
     private static <T> SortedMap<Integer, T> reuseValues(Map<Integer, T> previous, Map<Integer, T> next) {

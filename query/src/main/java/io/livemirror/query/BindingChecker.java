@@ -7,6 +7,7 @@ import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.catalog.TableBinding;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.TableOrigin;
+import io.livemirror.cluster.snapshot.ReadTimestamps;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
@@ -26,18 +27,19 @@ import org.jspecify.annotations.Nullable;
 public final class BindingChecker {
     private BindingChecker() {}
 
-    /** Returns the oldest snapshot at which the rows of {@code sources} agree with the scanned tables' definitions. */
-    static long findMinTimestamp(QueryRequest request, List<SourceDefinition> sources) {
-        long minMicros = Long.MIN_VALUE;
+    /** Returns whether, at {@code timestamps}, the rows of one of {@code sources} do not agree yet with the scanned tables' definitions. */
+    static boolean precedesMigration(QueryRequest request, List<SourceDefinition> sources, ReadTimestamps timestamps) {
         for (TableScan scan : listScans(request)) {
             TableOrigin origin =
                     request.catalog().bindings().getOrigin(scan.table().id());
             for (SourceDefinition source : sources) {
                 long micros = origin.getValidFromMicros(source.id(), scan.table(), scan.columnIds());
-                minMicros = micros == TableOrigin.UNSEEN ? minMicros : Math.max(minMicros, micros);
+                if (micros != TableOrigin.UNSEEN && timestamps.getMicros(source.id()) < micros) {
+                    return true;
+                }
             }
         }
-        return minMicros;
+        return false;
     }
 
     /** Returns whether a connector has yet to record if its database has one of the scanned tables. */
@@ -91,7 +93,7 @@ public final class BindingChecker {
         for (SourceDefinition source : snapshot.getSources()) {
             String problem = problems.get(source.id());
             if (problem != null
-                    || snapshot.getTimestampMicros()
+                    || snapshot.getTimestamps().getMicros(source.id())
                             < origin.getValidFromMicros(source.id(), scan.table(), scan.columnIds())) {
                 throw new LivemirrorException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

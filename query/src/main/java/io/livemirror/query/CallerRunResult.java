@@ -53,6 +53,11 @@ final class CallerRunResult implements QueryResult {
     }
 
     @Override
+    public @Nullable ResultSnapshot findSnapshot() {
+        return result.findSnapshot();
+    }
+
+    @Override
     public void recordRead() {
         result.recordRead();
     }

@@ -1,11 +1,14 @@
 package io.livemirror.query;
 
+import io.livemirror.cluster.snapshot.ReadTimestamps;
 import io.livemirror.execution.scan.Stripes;
 import io.livemirror.log.wal.Fields;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -14,8 +17,12 @@ import java.util.stream.Stream;
  * @param snapshotId the id of the lease, or the negated id of a named snapshot
  * @param standbySources the node's sources that another replica reads, and whose cached aggregates it keeps to take over
  */
-record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> sources, List<Source> standbySources) {
+record FragmentAssignment(
+        long snapshotId, ReadTimestamps timestamps, List<Source> sources, List<Source> standbySources) {
     static final int OWN_REPLICA = 0;
+
+    /** In place of the timestamp, it announces late sources, which need feature level 5. */
+    private static final long LATE_SOURCES_TAG = Long.MAX_VALUE;
 
     /**
      * The stripes of a source, whose first {@code deliveredRowCount} output rows another node has already delivered.
@@ -25,7 +32,8 @@ record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> so
     record Source(int id, String name, long deliveredRowCount, Stripes stripes, int replicaNodeId) {}
 
     static FragmentAssignment readFrom(ByteBuffer message) {
-        return new FragmentAssignment(message.getLong(), message.getLong(), readSources(message), readSources(message));
+        return new FragmentAssignment(
+                message.getLong(), readTimestamps(message), readSources(message), readSources(message));
     }
 
     boolean isForScanWorker() {
@@ -36,12 +44,30 @@ record FragmentAssignment(long snapshotId, long timestampMicros, List<Source> so
         int sourceBytes = Stream.concat(sources.stream(), standbySources.stream())
                 .mapToInt(source -> 4 * Integer.BYTES + 3 * Long.BYTES + 3 * source.name.length())
                 .sum();
-        ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES + sourceBytes)
-                .putLong(snapshotId)
-                .putLong(timestampMicros);
+        Map<Integer, Long> lateMicros = timestamps.lateMicrosBySourceId();
+        int lateBytes = (1 + lateMicros.size()) * (Integer.BYTES + Long.BYTES);
+        ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES + lateBytes + sourceBytes)
+                .putLong(snapshotId);
+        if (!lateMicros.isEmpty()) {
+            buffer.putLong(LATE_SOURCES_TAG).putInt(lateMicros.size());
+            lateMicros.forEach((sourceId, micros) -> buffer.putInt(sourceId).putLong(micros));
+        }
+        buffer.putLong(timestamps.snapshotMicros());
         writeSources(buffer, sources);
         writeSources(buffer, standbySources);
         return buffer.flip();
+    }
+
+    private static ReadTimestamps readTimestamps(ByteBuffer message) {
+        long timestampMicros = message.getLong();
+        if (timestampMicros != LATE_SOURCES_TAG) {
+            return new ReadTimestamps(timestampMicros);
+        }
+        Map<Integer, Long> lateMicros = new HashMap<>();
+        for (int remainingCount = message.getInt(); remainingCount > 0; remainingCount--) {
+            lateMicros.put(message.getInt(), message.getLong());
+        }
+        return new ReadTimestamps(message.getLong(), lateMicros);
     }
 
     private static List<Source> readSources(ByteBuffer message) {

@@ -185,7 +185,8 @@ final class FragmentWorker {
         return assignment.sources().stream()
                 .allMatch(source -> view.listReplicas(source.id()).stream()
                         .anyMatch(replica -> replica.nodeId() != node.getId()
-                                && replica.watermarkMicros() >= assignment.timestampMicros()));
+                                && replica.watermarkMicros()
+                                        >= assignment.timestamps().getMicros(source.id())));
     }
 
     void cancelAllFragments() {

@@ -2,6 +2,7 @@ package io.livemirror.query;
 
 import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.ReadTimestamps;
 import io.livemirror.cluster.snapshot.SnapshotRules;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.core.batch.BatchBuilder;
@@ -28,6 +29,7 @@ import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.execution.scan.KeyLookups;
 import io.livemirror.execution.scheduler.QueryTask;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -211,7 +213,7 @@ final class GatewayQuery {
             gatherCount += node instanceof Gather ? 1 : 0;
         });
         if (gatherCount == 0
-                && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotTimestampCall)) {
+                && !PlanRewriter.containsExpression(request.plan(), GatewayQuery::isSnapshotFunctionCall)) {
             return executePlan(null);
         }
         if (!isRepeatable) {
@@ -228,7 +230,8 @@ final class GatewayQuery {
                     request.snapshotOptions(),
                     services.node.watermarks().getView());
             waitForAdmission();
-            return executePlan(new QuerySnapshot(named.timestampMicros(), sources, false, request, services.node));
+            return executePlan(new QuerySnapshot(
+                    new ReadTimestamps(named.timestampMicros()), sources, false, request, services.node));
         }
         if (kept != null) {
             try {
@@ -243,12 +246,15 @@ final class GatewayQuery {
     }
 
     private @Nullable PlanStatistics executeAtNewSnapshot(GatewaySnapshots.@Nullable Transaction transaction) {
-        List<SourceDefinition> sources = SnapshotRules.selectSources(request.catalog(), request.snapshotOptions());
+        List<SourceDefinition> selectedSources =
+                SnapshotRules.selectSources(request.catalog(), request.snapshotOptions());
+        // The later statements of a transaction can read any source.
+        List<SourceDefinition> sources = transaction == null ? selectReadSources(selectedSources) : selectedSources;
         for (int attempt = 1; ; attempt++) {
-            long timestampMicros = chooseTimestamp(sources);
+            ReadTimestamps timestamps = chooseTimestamps(selectedSources, sources);
             boolean isStreamed = readsAfterFirstRow(request.plan());
-            QuerySnapshot snapshot = services.snapshots.createSnapshot(
-                    timestampMicros, sources, transaction != null || isStreamed, request);
+            QuerySnapshot snapshot =
+                    services.snapshots.createSnapshot(timestamps, sources, transaction != null || isStreamed, request);
             try {
                 if (transaction != null) {
                     transaction.adoptSnapshot(snapshot, request.catalog(), request.snapshotOptions());
@@ -269,12 +275,31 @@ final class GatewayQuery {
                 }
                 if (result.hasOutput() || attempt >= MAX_SNAPSHOT_ATTEMPTS) {
                     refusedSnapshot = snapshot;
-                    throw services.chooser.explainRefusal(sources, timestampMicros, e);
+                    throw services.chooser.explainRefusal(
+                            timestamps.omitLateSources(sources), timestamps.snapshotMicros(), e);
                 }
             } finally {
                 services.snapshots.releaseSnapshot(snapshot);
             }
         }
+    }
+
+    /** Omits the sources that no gather of the plan names, unless that leaves none to give the snapshot a timestamp. */
+    private List<SourceDefinition> selectReadSources(List<SourceDefinition> selectedSources) {
+        List<@Nullable List<String>> nameLists = new ArrayList<>();
+        PlanNodes.visitNodes(request.plan(), node -> {
+            if (node instanceof Gather gather) {
+                nameLists.add(gather.sourceNames());
+            }
+        });
+        if (nameLists.contains(null)) {
+            return selectedSources;
+        }
+        List<SourceDefinition> sources = selectedSources.stream()
+                .filter(source -> nameLists.stream()
+                        .anyMatch(names -> Objects.requireNonNull(names).contains(source.name())))
+                .toList();
+        return sources.isEmpty() ? selectedSources : sources;
     }
 
     /** Any other query starts again at a new snapshot if it loses its own. */
@@ -322,23 +347,22 @@ final class GatewayQuery {
     }
 
     /** The wait for a snapshot can be long, so it comes before admission and holds no permit. */
-    private long chooseTimestamp(List<SourceDefinition> sources) {
-
-        long timestampMicros =
-                services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task);
+    private ReadTimestamps chooseTimestamps(List<SourceDefinition> selectedSources, List<SourceDefinition> sources) {
+        Supplier<ReadTimestamps> choice = () -> services.chooser.chooseTimestamps(
+                request.catalog(), selectedSources, sources, request.snapshotOptions(), task);
+        ReadTimestamps timestamps = choice.get();
         // A migration is in the catalog a moment before its effects are in a snapshot.
-        long minMicros = BindingChecker.findMinTimestamp(request, sources);
+
         long deadlineNanos = System.nanoTime() + MIGRATION_TIMEOUT_NANOS;
         // The end of a lookup changes the catalog, which restarts the statement.
         boolean isLookupPending = BindingChecker.isLookupPending(request, sources);
-        while ((timestampMicros < minMicros || isLookupPending)
+        while ((BindingChecker.precedesMigration(request, sources, timestamps) || isLookupPending)
                 && !request.snapshotOptions().hasAsOfTimestamp()
                 && System.nanoTime() - deadlineNanos < 0) {
             ClusterWatermarks watermarks = services.node.watermarks();
             SnapshotChooser.waitForAdvance(watermarks, watermarks.getView(), MIGRATION_TIMEOUT_NANOS, task);
             try {
-                timestampMicros =
-                        services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task);
+                timestamps = choice.get();
             } catch (StatementRestartException restart) {
                 throw new StatementRestartException(
                         String.valueOf(restart.getMessage()),
@@ -347,9 +371,7 @@ final class GatewayQuery {
                                 "a table of the query is incomplete at each snapshot so far, because its source keeps altering it or superseding its generated values"));
             }
         }
-        return waitForAdmission()
-                ? services.chooser.chooseTimestamp(request.catalog(), sources, request.snapshotOptions(), task)
-                : timestampMicros;
+        return waitForAdmission() ? choice.get() : timestamps;
     }
 
     /** Returns whether the query had to wait. */
@@ -373,7 +395,7 @@ final class GatewayQuery {
                 request.memoryLimitBytes(),
                 new SnapshotEvaluationContext(
                         request.evaluationContext(),
-                        snapshot == null ? null : snapshot.getTimestampMicros(),
+                        snapshot == null ? null : snapshot.describeSnapshot(),
                         task,
                         new DeferredEffects()),
                 request.isAggregateCacheEnabled() && request.snapshotOptions().namedSnapshot() == null,
@@ -385,7 +407,7 @@ final class GatewayQuery {
                 : new RowMasks(request.catalog().bindings(), snapshot, request.plan())::getMaskedNode;
         if (snapshot != null) {
             BindingChecker.checkScans(request, snapshot);
-            result.setSnapshotTimestamp(snapshot.getTimestampMicros());
+            result.setSnapshot(snapshot.describeSnapshot());
             ReplicaChooser replicas = new ReplicaChooser(node, services.remoteFragments, snapshot, task);
             query = new GatherExecution.Query(
                     node,
@@ -453,8 +475,9 @@ final class GatewayQuery {
         result.addBatch(copy.build(), copy.getRetainedBytes());
     }
 
-    private static boolean isSnapshotTimestampCall(Expression expression) {
-        return expression instanceof Expression.Call call && call.name().equals("snapshot_timestamp");
+    private static boolean isSnapshotFunctionCall(Expression expression) {
+        return expression instanceof Expression.Call call
+                && (call.name().equals("snapshot_timestamp") || call.name().equals("late_sources"));
     }
 
     private record ClusterServices(QueryRequest request, GatherExecution.@Nullable Query query)

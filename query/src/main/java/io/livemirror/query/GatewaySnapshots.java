@@ -3,6 +3,7 @@ package io.livemirror.query;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.ReadTimestamps;
 import io.livemirror.cluster.snapshot.SnapshotOptions;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -99,8 +100,8 @@ final class GatewaySnapshots {
 
     /** Returns a snapshot with one reference. */
     QuerySnapshot createSnapshot(
-            long timestampMicros, List<SourceDefinition> sources, boolean isDurable, QueryRequest request) {
-        QuerySnapshot snapshot = new QuerySnapshot(timestampMicros, sources, isDurable, request, node);
+            ReadTimestamps timestamps, List<SourceDefinition> sources, boolean isDurable, QueryRequest request) {
+        QuerySnapshot snapshot = new QuerySnapshot(timestamps, sources, isDurable, request, node);
         snapshots.add(snapshot);
         return snapshot;
     }

@@ -476,7 +476,7 @@ final class GatherExecution {
                         .toList();
         return new FragmentAssignment(
                 snapshot.getId(),
-                snapshot.getTimestampMicros(),
+                snapshot.getTimestamps(),
                 splits.stream().map(Split::describeSource).toList(),
                 standbySplits.stream().map(Split::describeSource).toList());
     }

@@ -29,6 +29,11 @@ record LeasedResult(QueryResult rows, Runnable leaseConfirmation, UnaryOperator<
     }
 
     @Override
+    public @Nullable ResultSnapshot findSnapshot() {
+        return rows.findSnapshot();
+    }
+
+    @Override
     public void recordRead() {
         rows.recordRead();
     }

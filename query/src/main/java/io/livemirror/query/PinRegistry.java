@@ -1,6 +1,7 @@
 package io.livemirror.query;
 
 import io.livemirror.cluster.snapshot.NamedSnapshotPins;
+import io.livemirror.cluster.snapshot.ReadTimestamps;
 import io.livemirror.cluster.snapshot.SnapshotRules;
 import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.cluster.source.pin.PinResult;
@@ -55,11 +56,11 @@ final class PinRegistry {
     }
 
     private static final class Reader {
-        final long timestampMicros;
+        final ReadTimestamps timestamps;
         final Consumer<LivemirrorException> revocationHandler;
 
-        Reader(long timestampMicros, Consumer<LivemirrorException> revocationHandler) {
-            this.timestampMicros = timestampMicros;
+        Reader(ReadTimestamps timestamps, Consumer<LivemirrorException> revocationHandler) {
+            this.timestamps = timestamps;
             this.revocationHandler = revocationHandler;
         }
     }
@@ -84,7 +85,7 @@ final class PinRegistry {
 
     /** It omits the sources that other nodes pin for a scan worker. */
     PinnedSources pinSources(FragmentAssignment assignment, Consumer<LivemirrorException> revocationHandler) {
-        Reader reader = new Reader(assignment.timestampMicros(), revocationHandler);
+        Reader reader = new Reader(assignment.timestamps(), revocationHandler);
         PinnedSources pinned =
                 new PinnedSources(new ArrayList<>(), new ConcurrentHashMap<>(), () -> readers.remove(reader));
         FragmentFailure failure = null;
@@ -94,7 +95,7 @@ final class PinRegistry {
             try {
                 switch (assignment.snapshotId() < 0
                         ? namedSnapshots.pinSource(-assignment.snapshotId(), source.id())
-                        : leases.pinSource(source.id(), assignment.timestampMicros())) {
+                        : leases.pinSource(source.id(), assignment.timestamps().getMicros(source.id()))) {
                     case PinResult.Pinned result -> {
                         pinned.sources.add(
                                 new PinnedSource(source.id(), source.name(), result.pin(), source.stripes()));
@@ -103,7 +104,8 @@ final class PinRegistry {
                     case PinResult.Refusal refusal ->
                         failure = failure != null
                                 ? failure
-                                : createFailure(refusal, source, assignment.timestampMicros());
+                                : createFailure(
+                                        refusal, source, assignment.timestamps().getMicros(source.id()));
                 }
             } catch (LivemirrorException e) {
                 failure = new FragmentFailure(FragmentFailure.Kind.REPLICA_ERROR, source.id(), e);
@@ -125,7 +127,7 @@ final class PinRegistry {
         lacksMemory = leases.hasExcessPinnedMemory();
         leases.revokeOldestPin(minAge)
                 .ifPresent(timestampMicros -> readers.stream()
-                        .filter(reader -> reader.timestampMicros == timestampMicros)
+                        .filter(reader -> reader.timestamps.containsTimestamp(timestampMicros))
                         .forEach(reader -> reader.revocationHandler.accept(createRevocation(timestampMicros))));
     }
 

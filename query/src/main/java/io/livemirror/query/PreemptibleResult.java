@@ -64,6 +64,11 @@ final class PreemptibleResult implements QueryResult {
     }
 
     @Override
+    public @Nullable ResultSnapshot findSnapshot() {
+        return result.findSnapshot();
+    }
+
+    @Override
     public void recordRead() {
         result.recordRead();
     }

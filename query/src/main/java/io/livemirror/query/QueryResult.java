@@ -18,6 +18,10 @@ public interface QueryResult extends AutoCloseable {
      */
     OptionalLong waitForSnapshot();
 
+    /** Returns the details of the snapshot that {@link #waitForSnapshot} has returned, or null if there is none. */
+    @Nullable
+    ResultSnapshot findSnapshot();
+
     /** Blocks for the next batch, which is not empty and belongs to the caller. Returns null at the end. */
     @Nullable
     Batch readBatch();

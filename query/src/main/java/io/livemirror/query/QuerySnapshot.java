@@ -2,6 +2,7 @@ package io.livemirror.query;
 
 import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.ReadTimestamps;
 import io.livemirror.cluster.snapshot.SnapshotRules;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.WatermarkView;
@@ -12,21 +13,28 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A timestamp and the sources that are read at it. While anything references it, it can have a lease. A short query takes
+ * The sources of a query and their timestamps. While anything references it, it can have a lease. A short query takes
  * none, because replicas keep a grace period of history. Thread-safe.
  */
 final class QuerySnapshot {
     private static final long FIRST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final ReadTimestamps timestamps;
     private final SnapshotLease lease;
+
+    /** One for each other timestamp that a late source has. */
+    private final List<SnapshotLease> lateLeases = new ArrayList<>();
+
     private final List<SourceDefinition> sources;
     private final ClusterPins leases;
     private final ClusterWatermarks watermarks;
@@ -41,7 +49,7 @@ final class QuerySnapshot {
     private volatile boolean isConfirmed;
 
     QuerySnapshot(
-            long timestampMicros,
+            ReadTimestamps timestamps,
             List<SourceDefinition> sources,
             boolean isDurable,
             QueryRequest request,
@@ -51,11 +59,22 @@ final class QuerySnapshot {
                         named != null
                                 ? -named.id()
                                 : ThreadLocalRandom.current().nextLong(Long.MAX_VALUE),
-                        timestampMicros,
-                        sources,
+                        timestamps.snapshotMicros(),
+                        selectSources(sources, timestamps, timestamps.snapshotMicros()),
                         isDurable,
                         request.processId())
                 .withCatalog(request.catalog());
+        for (long micros : Set.copyOf(timestamps.lateMicrosBySourceId().values())) {
+            if (micros != timestamps.snapshotMicros()) {
+                lateLeases.add(SnapshotLease.create(
+                        ThreadLocalRandom.current().nextLong(Long.MAX_VALUE),
+                        micros,
+                        selectSources(sources, timestamps, micros),
+                        isDurable,
+                        request.processId()));
+            }
+        }
+        this.timestamps = timestamps;
         this.sources = sources;
         plan = request.transactionSnapshot() == null
                         && request.catalog().features().hasLevel3()
@@ -63,6 +82,15 @@ final class QuerySnapshot {
                 : null;
         leases = node.pins().getLeases();
         watermarks = node.watermarks();
+    }
+
+    private static List<SourceDefinition> selectSources(
+            List<SourceDefinition> sources, ReadTimestamps timestamps, long micros) {
+        return timestamps.lateMicrosBySourceId().isEmpty()
+                ? sources
+                : sources.stream()
+                        .filter(source -> timestamps.getMicros(source.id()) == micros)
+                        .toList();
     }
 
     long getId() {
@@ -78,6 +106,14 @@ final class QuerySnapshot {
         return lease.timestampMicros();
     }
 
+    ReadTimestamps getTimestamps() {
+        return timestamps;
+    }
+
+    ResultSnapshot describeSnapshot() {
+        return new ResultSnapshot(sources, timestamps);
+    }
+
     List<SourceDefinition> getSources() {
         return sources;
     }
@@ -90,6 +126,7 @@ final class QuerySnapshot {
     synchronized boolean release() {
         if (--referenceCount == 0 && activeLease != null) {
             leases.removeLease(lease);
+            lateLeases.forEach(leases::removeLease);
         }
         return referenceCount == 0;
     }
@@ -142,16 +179,21 @@ final class QuerySnapshot {
      * @throws StatementRestartException if it is too late for that
      */
     void confirmLease(Runnable cancellationCheck) {
+        confirmLease(null, cancellationCheck);
+        lateLeases.forEach(lateLease -> confirmLease(lateLease, cancellationCheck));
+        isConfirmed = true;
+    }
+
+    private void confirmLease(@Nullable SnapshotLease lateLease, Runnable cancellationCheck) {
         for (long retryNanos = FIRST_RETRY_NANOS; ; retryNanos = Math.min(2 * retryNanos, MAX_RETRY_NANOS)) {
             cancellationCheck.run();
             WatermarkView view = watermarks.getView();
-            LeaseConfirmation confirmation = requestConfirmation(view);
+            LeaseConfirmation confirmation = requestConfirmation(lateLease, view);
             try {
                 LeaseConfirmation.State state = confirmation == null
                         ? LeaseConfirmation.State.CONFIRMED
                         : confirmation.waitForAnswers(view, retryNanos);
                 if (state == LeaseConfirmation.State.CONFIRMED) {
-                    isConfirmed = true;
                     return;
                 }
                 if (state == LeaseConfirmation.State.REFUSED) {
@@ -165,15 +207,19 @@ final class QuerySnapshot {
         }
     }
 
-    private synchronized @Nullable LeaseConfirmation requestConfirmation(WatermarkView view) {
+    private synchronized @Nullable LeaseConfirmation requestConfirmation(
+            @Nullable SnapshotLease lateLease, WatermarkView view) {
         takeLease();
-        return referenceCount == 0 || activeLease == null ? null : leases.requestConfirmation(activeLease, view);
+        return referenceCount == 0 || activeLease == null
+                ? null
+                : leases.requestConfirmation(lateLease == null ? activeLease : lateLease, view);
     }
 
     private void takeLease() {
         if (activeLease == null && referenceCount > 0 && !isNamed()) {
             activeLease = plan == null ? lease : lease.withTables(FragmentRunner.collectTables(plan));
             leases.addLease(activeLease);
+            lateLeases.forEach(leases::addLease);
         }
     }
 }

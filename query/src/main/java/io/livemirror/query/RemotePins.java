@@ -90,7 +90,7 @@ final class RemotePins {
             sessionsByNodeId.put(nodeId, session);
             closeActions.add(session::close);
             ByteBuffer encoded = new FragmentAssignment(
-                            assignment.snapshotId(), assignment.timestampMicros(), sources, List.of())
+                            assignment.snapshotId(), assignment.timestamps(), sources, List.of())
                     .encodeAssignment();
             ByteBuffer body = ByteBuffer.allocate(encoded.remaining() + Integer.BYTES + encodedScans.length)
                     .put(encoded);
@@ -130,8 +130,9 @@ final class RemotePins {
                 new ArrayList<>(), new ConcurrentHashMap<>(), () -> closeActions.forEach(Runnable::run));
         for (FragmentAssignment.Source source : assignment.sources()) {
             PinClient.Session session = Objects.requireNonNull(sessionsByNodeId.get(source.replicaNodeId()));
-            SnapshotPin pin =
-                    new RemotePin(assignment.timestampMicros(), viewsBySourceId.getOrDefault(source.id(), Map.of()));
+            SnapshotPin pin = new RemotePin(
+                    assignment.timestamps().getMicros(source.id()),
+                    viewsBySourceId.getOrDefault(source.id(), Map.of()));
             // The replica has applied the stripes to the bitmaps.
             pinned.sources().add(new PinnedSource(source.id(), source.name(), pin));
             pinned.openPinsBySourceId()

@@ -2,6 +2,7 @@ package io.livemirror.query;
 
 import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.ReadTimestamps;
 import io.livemirror.cluster.snapshot.SnapshotRules;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.SourceWatermark;
@@ -46,7 +47,7 @@ final class ReplicaChooser {
     private final RemoteFragments remoteFragments;
     private final ClusterWatermarks watermarks;
 
-    private final long timestampMicros;
+    private final ReadTimestamps timestamps;
     private final boolean isNamed;
     private final QueryTask task;
     private final Map<Integer, Integer> failureCounts = new ConcurrentHashMap<>();
@@ -63,7 +64,7 @@ final class ReplicaChooser {
         this.node = node;
         watermarks = node.watermarks();
 
-        timestampMicros = snapshot.getTimestampMicros();
+        timestamps = snapshot.getTimestamps();
         isNamed = snapshot.isNamed();
         this.task = task;
     }
@@ -119,16 +120,16 @@ final class ReplicaChooser {
         WatermarkView view = watermarks.getView();
         while (System.nanoTime() - startNanos < USUAL_REPLICA_TIMEOUT_NANOS
                 && listReplicas(source, view).stream()
-                        .anyMatch(replica -> isIdle.test(replica.nodeId()) && isAboutToApply(replica))) {
+                        .anyMatch(replica -> isIdle.test(replica.nodeId()) && isAboutToApply(source, replica))) {
             view = SnapshotChooser.waitForAdvance(
                     watermarks, view, USUAL_REPLICA_TIMEOUT_NANOS - (System.nanoTime() - startNanos), task);
         }
         return listAlternatives(source, NO_NODE, view).filter(isIdle).boxed().toList();
     }
 
-    private boolean isAboutToApply(SourceWatermark.Replica replica) {
-        return replica.watermarkMicros() < timestampMicros
-                && timestampMicros - MAX_AWAITED_LAG_MICROS <= replica.watermarkMicros();
+    private boolean isAboutToApply(SourceDefinition source, SourceWatermark.Replica replica) {
+        long micros = timestamps.getMicros(source.id());
+        return replica.watermarkMicros() < micros && micros - MAX_AWAITED_LAG_MICROS <= replica.watermarkMicros();
     }
 
     /** Any node can read a named snapshot from the object store, but the serving replicas have cached some of its files. */
@@ -142,13 +143,13 @@ final class ReplicaChooser {
                         .filter(other -> !other.gatewayOnly())
                         .map(NodeDefinition::id)
                 : replicas.stream().map(SourceWatermark.Replica::nodeId);
-        return nodeIds.map(nodeId -> new SourceWatermark.Replica(nodeId, timestampMicros))
+        return nodeIds.map(nodeId -> new SourceWatermark.Replica(nodeId, timestamps.getMicros(source.id())))
                 .toList();
     }
 
     private IntStream listAlternatives(SourceDefinition source, int currentNodeId, WatermarkView view) {
         return listReplicas(source, view).stream()
-                .filter(replica -> replica.watermarkMicros() >= timestampMicros)
+                .filter(replica -> replica.watermarkMicros() >= timestamps.getMicros(source.id()))
                 .mapToInt(SourceWatermark.Replica::nodeId)
                 .filter(nodeId -> nodeId != currentNodeId
                         && getFailureCount(nodeId) == 0
@@ -213,7 +214,7 @@ final class ReplicaChooser {
                     node.checkNotCorrupt(List.of(source));
                     throw new LivemirrorException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            SnapshotRules.describeUnappliedSnapshot(source, timestampMicros));
+                            SnapshotRules.describeUnappliedSnapshot(source, timestamps.getMicros(source.id())));
                 }
                 view = SnapshotChooser.waitForAdvance(watermarks, view, remainingNanos, task);
                 nodeId = chooseNode(source, view, preferredNodeIds);
@@ -231,7 +232,7 @@ final class ReplicaChooser {
             for (SourceDefinition source : sources) {
                 for (SourceWatermark.Replica replica : view.listReplicas(source.id())) {
                     if (replica.isWarming()
-                            && replica.watermarkMicros() >= timestampMicros
+                            && replica.watermarkMicros() >= timestamps.getMicros(source.id())
                             && !isWarming(source, assignedNodeId, view)) {
                         sourcesByNode
                                 .computeIfAbsent(replica.nodeId(), _ -> new ArrayList<>())
@@ -298,7 +299,7 @@ final class ReplicaChooser {
     /** Returns whether a replica that is preferred to {@code nodeId} is about to apply the snapshot. */
     private boolean isUsualReplicaLagSmall(SourceDefinition source, int nodeId, WatermarkView view) {
         for (SourceWatermark.Replica replica : listReplicas(source, view)) {
-            if (isAboutToApply(replica) && isPreferred(source, replica.nodeId(), nodeId, Set.of(), view)) {
+            if (isAboutToApply(source, replica) && isPreferred(source, replica.nodeId(), nodeId, Set.of(), view)) {
                 return true;
             }
         }
@@ -317,7 +318,7 @@ final class ReplicaChooser {
                 continue;
             }
             hasUsableReplica = true;
-            if (replica.watermarkMicros() >= timestampMicros
+            if (replica.watermarkMicros() >= timestamps.getMicros(source.id())
                     && (bestNodeId == NO_NODE
                             || isPreferred(source, replica.nodeId(), bestNodeId, preferredNodeIds, view))) {
                 bestNodeId = replica.nodeId();

@@ -53,7 +53,7 @@ final class ResultBuffer implements QueryResult {
     private boolean isFinished;
     private boolean isUnreadHolder;
     private @Nullable LivemirrorException failure;
-    private volatile OptionalLong snapshotTimestamp = OptionalLong.empty();
+    private volatile @Nullable ResultSnapshot snapshot;
     private PlanStatistics statistics = _ -> Map.of();
 
     private @Nullable SpillFile spillFile;
@@ -158,9 +158,14 @@ final class ResultBuffer implements QueryResult {
         return getSpillFile();
     }
 
-    /** Sets the timestamp that the reader gets. It may change until the first batch. */
-    void setSnapshotTimestamp(long timestampMicros) {
-        snapshotTimestamp = OptionalLong.of(timestampMicros);
+    /** Sets the snapshot that the reader gets. It may change until the first batch. */
+    void setSnapshot(ResultSnapshot newSnapshot) {
+        snapshot = newSnapshot;
+    }
+
+    @Override
+    public @Nullable ResultSnapshot findSnapshot() {
+        return snapshot;
     }
 
     /** Adds a batch that the buffer then owns. The caller first waits until it {@link #hasSpace}. */
@@ -212,7 +217,10 @@ final class ResultBuffer implements QueryResult {
     @Override
     public synchronized OptionalLong waitForSnapshot() {
         waitUntil(() -> hasOutput || isFinished);
-        return snapshotTimestamp;
+        ResultSnapshot current = snapshot;
+        return current == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(current.timestamps().snapshotMicros());
     }
 
     @Override

@@ -75,9 +75,12 @@ final class RowMasks {
     }
 
     private List<RowMask> listMasks(TableScan scan) {
-        long micros = snapshot.getTimestampMicros();
+
         return bindings.getOrigin(scan.table().id()).masks().stream()
-                .filter(mask -> mask.fromMicros() <= micros && micros < mask.untilMicros())
+                .filter(mask -> {
+                    long micros = snapshot.getTimestamps().getMicros(mask.sourceId());
+                    return mask.fromMicros() <= micros && micros < mask.untilMicros();
+                })
                 .toList();
     }
 

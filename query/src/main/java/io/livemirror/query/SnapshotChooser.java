@@ -2,6 +2,7 @@ package io.livemirror.query;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.ReadTimestamps;
 import io.livemirror.cluster.snapshot.SnapshotOptions;
 import io.livemirror.cluster.snapshot.SnapshotRules;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -46,16 +47,23 @@ final class SnapshotChooser {
     }
 
     /**
-     * Returns the newest timestamp that all {@code sources} have applied, once it satisfies {@code options}.
+     * Returns the newest snapshot of {@code sources}, which are among {@code selectedSources}, once it satisfies {@code options}.
      *
      * @throws StatementRestartException if that snapshot needs newer definitions than those of {@code catalog}
      */
-    long chooseTimestamp(Catalog catalog, List<SourceDefinition> sources, SnapshotOptions options, QueryTask task) {
+    ReadTimestamps chooseTimestamps(
+            Catalog catalog,
+            List<SourceDefinition> selectedSources,
+            List<SourceDefinition> sources,
+            SnapshotOptions options,
+            QueryTask task) {
         long startNanos = clock.getMonotonicNanos();
         WatermarkView view = watermarks.getView();
         boolean isConfirmed = false;
+        List<SourceDefinition> currentSources = sources;
         while (true) {
-            if (!isConfirmed && SnapshotRules.areFinished(sources, view)) {
+            // The watermark of a late source does not show that the catalog is current either.
+            if (!isConfirmed && SnapshotRules.areFinished(currentSources, view)) {
                 task.callBlocking(node.catalogs()::confirmCatalog);
                 isConfirmed = true;
             }
@@ -63,9 +71,14 @@ final class SnapshotChooser {
             if (newest.definitionVersion() > catalog.version()) {
                 throw new StatementRestartException("the definitions changed while the statement began");
             }
-            SnapshotRules.Decision decision = rules.chooseSnapshot(newest.version(), sources, options, view);
+            SnapshotRules.Decision decision = rules.chooseSnapshot(newest, selectedSources, sources, options, view);
             if (!(decision instanceof SnapshotRules.Refused refusal)) {
-                return ((SnapshotRules.Accepted) decision).timestampMicros();
+                ReadTimestamps timestamps = ((SnapshotRules.Accepted) decision).timestamps();
+                currentSources = timestamps.omitLateSources(sources);
+                if (isConfirmed || !SnapshotRules.areFinished(currentSources, view)) {
+                    return timestamps;
+                }
+                continue;
             }
             long remainingNanos = refusal.timeoutNanos() - (clock.getMonotonicNanos() - startNanos);
             if (remainingNanos <= 0) {
@@ -108,8 +121,19 @@ final class SnapshotChooser {
                     "as_of_timestamp differs from the transaction's snapshot at "
                             + SnapshotRules.formatTimestamp(snapshot.getTimestampMicros()));
         }
+        ReadTimestamps timestamps = snapshot.getTimestamps();
+        if (timestamps.lateMicrosBySourceId().size() > options.maxLateSourceCount()) {
+            throw new LivemirrorException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "the transaction's snapshot has late_sources=%s, and this statement allows %d"
+                            .formatted(snapshot.describeSnapshot().formatLateSources(), options.maxLateSourceCount()));
+        }
+        long oldestMicros = timestamps.computeOldestMicros();
         SnapshotRules.Refused refusal = SnapshotRules.findUnmetSetting(
-                snapshot.getSources(), snapshot.getTimestampMicros(), options, watermarks.getView());
+                timestamps.omitLateSources(snapshot.getSources()),
+                oldestMicros < options.minTimestampMicros() ? oldestMicros : timestamps.snapshotMicros(),
+                options,
+                watermarks.getView());
         if (refusal != null) {
             throw new LivemirrorException(refusal.state(), refusal.message());
         }

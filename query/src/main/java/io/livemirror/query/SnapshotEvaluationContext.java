@@ -8,16 +8,18 @@ import io.livemirror.execution.scheduler.QueryTask;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
-/** A session's values, with the timestamp of the query's snapshot, its task for functions that block, and its deferred subqueries. */
+/** A session's values, with the query's snapshot, its task for functions that block, and its deferred subqueries. */
 record SnapshotEvaluationContext(
-        EvaluationContext session,
-        @Nullable Long snapshotTimestampMicros,
-        QueryTask task,
-        DeferredEffects deferredEffects)
+        EvaluationContext session, @Nullable ResultSnapshot snapshot, QueryTask task, DeferredEffects deferredEffects)
         implements EvaluationContext {
     @Override
     public @Nullable Long findSnapshotTimestampMicros() {
-        return snapshotTimestampMicros;
+        return snapshot == null ? null : snapshot.timestamps().snapshotMicros();
+    }
+
+    @Override
+    public @Nullable String findLateSources() {
+        return snapshot == null ? null : snapshot.formatLateSources();
     }
 
     @Override

@@ -30,6 +30,7 @@ import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.execution.plan.PlanStatistics;
 import io.livemirror.query.QueryRequest;
 import io.livemirror.query.QueryResult;
+import io.livemirror.query.ResultSnapshot;
 import io.livemirror.query.StatementRestartException;
 import io.livemirror.query.TransactionSnapshot;
 import io.livemirror.sql.ast.ParsedStatement;
@@ -145,8 +146,10 @@ final class QueryRunner {
             Runnable accessCheck = createAccessCheck(plan);
             RowSource rows = openRows(submitQuery(plan, parameters, options, false), scansHiddenRows(plan));
             rows.setAccessCheck(accessCheck);
-            rows.getSnapshotMicros()
-                    .ifPresent(micros -> snapshots.recordSnapshot(micros, plan.committedCatalog, options));
+            ResultSnapshot snapshot = rows.findSnapshot();
+            if (snapshot != null) {
+                snapshots.recordSnapshot(snapshot, plan.committedCatalog, options);
+            }
             return new Execution(plan, rows);
         });
     }
@@ -565,6 +568,7 @@ final class QueryRunner {
             state.activity.attachQuery(result, scansHiddenRows);
             RowSource rows =
                     new RowSource(_ -> readBatch(result, scansHiddenRows), result.waitForSnapshot(), result::close);
+            rows.setSnapshot(result.findSnapshot());
             rows.setBufferedReadListener(result::recordRead);
             return rows;
         } catch (RuntimeException exception) {
@@ -582,10 +586,18 @@ final class QueryRunner {
         Statement.Select select = Objects.requireNonNull(
                 findSelect(Objects.requireNonNull(statement.parsed()).statement()));
         SnapshotOptions options = createSnapshotOptions(select.stalenessHints());
+        options = options.withLateSources(getMaxLateSourceCount(), snapshots.getEarlierReads(options));
         options = select.subscriptionInterval() == null ? options : options.forSubscription();
         return plan.namedSnapshot != null
                 ? options.withNamedSnapshot(plan.namedSnapshot)
                 : snapshots.addJoinTimestamp(options, plan.committedCatalog);
+    }
+
+    /** An internal query, such as the refresh of a materialized view, tells no reader of late sources. */
+    private int getMaxLateSourceCount() {
+        return checksPrivileges
+                ? Math.clamp(state.settings.getValue(Settings.MAX_LATE_SOURCES), 0, Integer.MAX_VALUE)
+                : 0;
     }
 
     private SnapshotOptions createSnapshotOptions(List<String> stalenessHints) {

@@ -5,6 +5,7 @@ import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.Vectors;
+import io.livemirror.query.ResultSnapshot;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
@@ -22,6 +23,7 @@ final class RowSource implements AutoCloseable {
     private Runnable bufferedReadListener = () -> {};
     private @Nullable BooleanSupplier boundaryTest;
     private @Nullable RowSource parent;
+    private @Nullable ResultSnapshot snapshot;
     /** The last result of {@link #limitRows}, which has yet to read {@code unreadRowCount} rows. */
     private @Nullable RowSource child;
 
@@ -63,6 +65,7 @@ final class RowSource implements AutoCloseable {
         fetchesAll = rowCount == Long.MAX_VALUE;
         limited.remainingRowCount = rowCount;
         limited.parent = this;
+        limited.snapshot = snapshot;
         limited.accessCheck = accessCheck;
         return limited;
     }
@@ -137,6 +140,16 @@ final class RowSource implements AutoCloseable {
     /** Returns the bytes of the batch that has been read in part. */
     long measureRetainedBytes() {
         return batch == null ? 0 : batch.measureBytes();
+    }
+
+    void setSnapshot(@Nullable ResultSnapshot querySnapshot) {
+        snapshot = querySnapshot;
+    }
+
+    /** Returns null unless the rows are those of a query with a snapshot. */
+    @Nullable
+    ResultSnapshot findSnapshot() {
+        return snapshot;
     }
 
     OptionalLong getSnapshotMicros() {

@@ -2,9 +2,11 @@ package io.livemirror.session;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.EarlierReads;
 import io.livemirror.cluster.snapshot.SnapshotOptions;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.query.ResultSnapshot;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ final class SessionSnapshots {
 
     private final SqlService service;
     private @Nullable Previous previous;
+    private EarlierReads earlierReads = EarlierReads.NONE;
 
     private record Previous(
             long timestampMicros, Map<Integer, SourceDefinition> sources, List<String> excludedSourceNames) {
@@ -34,10 +37,24 @@ final class SessionSnapshots {
         this.service = service;
     }
 
-    void recordSnapshot(long timestampMicros, Catalog catalog, SnapshotOptions options) {
-        if (!options.hasAsOfTimestamp() && options.sourceNames().isEmpty() && options.namedSnapshot() == null) {
-            previous = new Previous(timestampMicros, catalog.sources(), options.excludedSourceNames());
+    void recordSnapshot(ResultSnapshot snapshot, Catalog catalog, SnapshotOptions options) {
+        if (options.hasAsOfTimestamp() || options.namedSnapshot() != null) {
+            return;
         }
+        earlierReads = earlierReads.addRead(snapshot.sources(), snapshot.timestamps());
+        if (options.sourceNames().isEmpty()) {
+            previous = new Previous(
+                    snapshot.timestamps().snapshotMicros(), catalog.sources(), options.excludedSourceNames());
+        }
+    }
+
+    /** A query under other source settings than the last one does not wait for that one's snapshot. */
+    EarlierReads getEarlierReads(SnapshotOptions options) {
+        return previous != null
+                        && options.sourceNames().isEmpty()
+                        && options.excludedSourceNames().equals(previous.excludedSourceNames)
+                ? earlierReads.withPreferred(previous.timestampMicros)
+                : earlierReads;
     }
 
     /** Returns {@code options} with the timestamp that the sources which have been activated since the last query must reach. */

@@ -10,6 +10,7 @@ import io.livemirror.definition.security.Authorization;
 import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Setting;
 import io.livemirror.definition.setting.Settings;
+import io.livemirror.query.ResultSnapshot;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -159,6 +160,14 @@ final class SessionState {
     }
 
     /** Tells the client the snapshot of the rows that follow, if they have one. */
+    void reportSnapshot(RowSource rows, boolean includesNotice) {
+        reportSnapshot(rows.getSnapshotMicros(), includesNotice);
+        ResultSnapshot snapshot = rows.findSnapshot();
+        if (includesNotice && snapshot != null && snapshot.hasLateSources()) {
+            sendNotice("late_sources=" + snapshot.formatLateSources());
+        }
+    }
+
     void reportSnapshot(OptionalLong snapshotMicros, boolean includesNotice) {
         if (snapshotMicros.isPresent()) {
             snapshotText = Settings.formatSnapshotTimestamp(snapshotMicros.getAsLong());

@@ -136,7 +136,7 @@ final class StatementExecutor {
         }
         boolean isFirstExecution = !portal.hasStarted;
         RowSource rows = openPortal(portal);
-        state.reportSnapshot(rows.getSnapshotMicros(), isFirstExecution);
+        state.reportSnapshot(rows, isFirstExecution);
         if (mode.isScript()) {
             state.receiver.onRowDescription(format);
         }
@@ -252,7 +252,7 @@ final class StatementExecutor {
         CopyEncoder encoder = new CopyEncoder(
                 CopyOptions.parse(copy.options(), columns, false), columns, state.getTimeZone(), state.receiver);
         try (RowSource rows = startResult(copy.select(), portal.statement, portal.parameters, columns)) {
-            state.reportSnapshot(rows.getSnapshotMicros(), true);
+            state.reportSnapshot(rows, true);
             encoder.writeHeader();
             long rowCount = transferRows(rows, Long.MAX_VALUE, encoder::writeRows);
             encoder.writeTrailer();
@@ -275,7 +275,7 @@ final class StatementExecutor {
         Portal cursor = new Portal(statement, declaration.parameters, format);
         cursor.isHeld = declare.withHold();
         state.objects.putPortal(declare.name(), cursor);
-        state.reportSnapshot(openPortal(cursor).getSnapshotMicros(), true);
+        state.reportSnapshot(openPortal(cursor), true);
         return "DECLARE CURSOR";
     }
 

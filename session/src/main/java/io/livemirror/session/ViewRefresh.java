@@ -85,7 +85,7 @@ record ViewRefresh(SessionState state, WritableTable table) {
         QueryRunner.Execution execution = new QueryRunner(state, false)
                 .startExecution(new PreparedStatement(query, List.of(), List.of(), null), List.of(), null);
         try (RowSource rows = execution.rows()) {
-            state.reportSnapshot(rows.getSnapshotMicros(), true);
+            state.reportSnapshot(rows, true);
             Catalog catalog = execution.plan().catalog();
             List<DataType> types = execution.plan().query().columns().stream()
                     .map(Column::type)

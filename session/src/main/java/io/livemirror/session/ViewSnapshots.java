@@ -8,6 +8,7 @@ import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.time.Clock;
+import io.livemirror.query.ResultSnapshot;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.ArrayList;
@@ -21,6 +22,10 @@ final class ViewSnapshots {
     /** Returns the {@link WritableTable#snapshotMicros} of a query's result, which is as old as any materialized view that it reads. */
     static @Nullable Long findOldestSnapshot(QueryRunner.Execution execution) {
         long oldestMicros = execution.rows().getSnapshotMicros().orElse(WritableTable.NO_SNAPSHOT);
+        ResultSnapshot snapshot = execution.rows().findSnapshot();
+        if (snapshot != null) {
+            oldestMicros = Math.min(oldestMicros, snapshot.timestamps().computeOldestMicros());
+        }
         for (WritableTable view :
                 listViews(execution.plan().query().reads(), execution.plan().catalog())) {
             Long micros = view.snapshotMicros();

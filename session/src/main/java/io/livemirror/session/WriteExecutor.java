@@ -196,7 +196,7 @@ final class WriteExecutor {
         QueryRunner.Execution execution = queries.startExecution(query, portal.parameters, columns);
         try (RowSource rows = execution.rows()) {
             requireStorableLabels(table, execution.plan());
-            state.reportSnapshot(rows.getSnapshotMicros(), true);
+            state.reportSnapshot(rows, true);
             state.transaction.addDefinition(change, state::sendNotice);
             state.transaction.interruptDefinitions();
             try (TableWrite write = new TableWrite(state, state.transaction.getNewestCatalog(), table, Set.of())) {
@@ -222,7 +222,7 @@ final class WriteExecutor {
         }
         try (RowSource rows = execution.rows()) {
             requireStorableLabels(bound.table, execution.plan());
-            state.reportSnapshot(rows.getSnapshotMicros(), true);
+            state.reportSnapshot(rows, true);
             List<ColumnSchema> columns = createTranslator(bound.table)
                     .resolveColumns(insert.columnNames())
                     .subList(0, execution.plan().query().columns().size());
@@ -268,7 +268,7 @@ final class WriteExecutor {
         try (RowSource rows = execution.rows();
                 TableWrite write = new TableWrite(state, execution.plan().catalog(), bound.table, bound.privileges)) {
             requireStorableLabels(bound.table, execution.plan());
-            state.reportSnapshot(rows.getSnapshotMicros(), true);
+            state.reportSnapshot(rows, true);
             write.applyActions(rows, statement instanceof WriteStatement.Merge);
             return write.finishWrite();
         }

@@ -4,7 +4,9 @@ import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.NodeDefinition;
+import io.livemirror.catalog.SilentSource;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.SilentSourceMonitor;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
@@ -16,12 +18,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +53,7 @@ public final class Balancer implements MessageReceiver {
 
     private int unsupervisedRoundCount;
     private boolean hasStoreFailed;
+    private Function<Catalog, SortedMap<Integer, SilentSource>> silentSourceFinder = Catalog::silentSources;
 
     private interface Task {
         void run() throws IOException;
@@ -65,12 +70,21 @@ public final class Balancer implements MessageReceiver {
     }
 
     /** Runs a balancer on its own thread until the result is closed. */
-    public static AutoCloseable start(CatalogService catalogs, Transport transport, Supplier<LoadReport> localReports) {
+    public static AutoCloseable start(
+            CatalogService catalogs,
+            Transport transport,
+            Supplier<LoadReport> localReports,
+            SilentSourceMonitor silentSources) {
         ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name("balancer").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
         Balancer balancer = new Balancer(catalogs, transport, localReports, executor);
+        balancer.setSilentSourceMonitor(silentSources);
         var _ = executor.scheduleWithFixedDelay(balancer::scheduleRound, 1, 1, TimeUnit.SECONDS);
         return executor::shutdown;
+    }
+
+    public void setSilentSourceMonitor(SilentSourceMonitor silentSources) {
+        silentSourceFinder = silentSources::runRound;
     }
 
     /** Handles a report, or an empty message, which asks for one. */
@@ -156,6 +170,9 @@ public final class Balancer implements MessageReceiver {
                     .toList());
         }
         storePlan(catalog, changes, removableNodeIds);
+        if (reachesMajority(catalog, reports.keySet())) {
+            storeSilentSources(catalog, silentSourceFinder.apply(catalog));
+        }
         for (int nodeId : states.overdueNodeIds()) {
             LOGGER.warn("Cancelling the planned restart of node {}, which has not stopped", nodeId);
             updateCatalog(editor -> PlannedRestarts.cancelRestart(editor, nodeId));
@@ -195,6 +212,17 @@ public final class Balancer implements MessageReceiver {
                 > catalog.nodes().values().stream()
                         .filter(node -> !node.draining() && !reportingNodeIds.contains(node.id()))
                         .count();
+    }
+
+    private void storeSilentSources(Catalog catalog, SortedMap<Integer, SilentSource> silentSources) {
+        if (!silentSources.equals(catalog.silentSources())) {
+            updateCatalog(editor -> {
+                if (editor.getCatalog().silentSources().equals(catalog.silentSources())) {
+                    LOGGER.info("The horizon omits the silent sourceIds={}", silentSources.keySet());
+                    editor.setSilentSources(silentSources);
+                }
+            });
+        }
     }
 
     private void storePlan(Catalog catalog, List<SourceDefinition> changes, Set<Integer> expiredNodeIds) {

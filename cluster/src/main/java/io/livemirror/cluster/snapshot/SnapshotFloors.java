@@ -52,10 +52,15 @@ final class SnapshotFloors {
         return previous != null && haveCommonSource(previous.sources, sources) ? previous.floor : Floor.NONE;
     }
 
+    synchronized void recordRead(List<SourceDefinition> sources, ReadTimestamps timestamps) {
+        sources.forEach(
+                source -> highestMicrosBySourceId.merge(source.id(), timestamps.getMicros(source.id()), Math::max));
+    }
+
+    /** Records a snapshot of all {@code sources} that {@code options} select. */
     synchronized void recordSnapshot(
             List<SourceDefinition> sources, SnapshotOptions options, Floor floor, long horizonMicros) {
-        Long timestampMicros = floor.preferredMicros;
-        sources.forEach(source -> highestMicrosBySourceId.merge(source.id(), timestampMicros, Math::max));
+        recordRead(sources, new ReadTimestamps(floor.preferredMicros));
         choices.put(new Selection(options), new Choice(sources, floor.raiseTo(findFloor(sources, options))));
         if (choices.size() > prunedCount) {
             // The horizon is a floor for every selection.

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     {@link #NO_MIN_TIMESTAMP}
  * @param namedSnapshot the one that {@code snapshot_name} names
  * @param isSubscription whether the query is one run of SUBSCRIBE
+ * @param maxLateSourceCount {@code max_late_sources}
  */
 public record SnapshotOptions(
         long maxStalenessMicros,
@@ -26,7 +27,9 @@ public record SnapshotOptions(
         long asOfTimestampMicros,
         long joinTimestampMicros,
         @Nullable NamedSnapshot namedSnapshot,
-        boolean isSubscription) {
+        boolean isSubscription,
+        int maxLateSourceCount,
+        EarlierReads earlierReads) {
     public static final long NEWEST_TIMESTAMP = Long.MIN_VALUE;
     public static final long NO_STALENESS_LIMIT = -1;
     public static final long NO_MIN_TIMESTAMP = Long.MIN_VALUE;
@@ -49,7 +52,9 @@ public record SnapshotOptions(
                 asOfTimestampMicros,
                 NO_MIN_TIMESTAMP,
                 null,
-                false);
+                false,
+                0,
+                EarlierReads.NONE);
     }
 
     /** Creates options that read the newest snapshot. */
@@ -78,7 +83,9 @@ public record SnapshotOptions(
                 asOfTimestampMicros,
                 micros,
                 namedSnapshot,
-                isSubscription);
+                isSubscription,
+                maxLateSourceCount,
+                earlierReads);
     }
 
     public SnapshotOptions withNamedSnapshot(NamedSnapshot snapshot) {
@@ -91,9 +98,12 @@ public record SnapshotOptions(
                 asOfTimestampMicros,
                 joinTimestampMicros,
                 snapshot,
-                isSubscription);
+                isSubscription,
+                maxLateSourceCount,
+                earlierReads);
     }
 
+    /** A subscription has no late sources, because its rows name one timestamp. */
     public SnapshotOptions forSubscription() {
         return new SnapshotOptions(
                 maxStalenessMicros,
@@ -104,7 +114,24 @@ public record SnapshotOptions(
                 asOfTimestampMicros,
                 joinTimestampMicros,
                 namedSnapshot,
-                true);
+                true,
+                0,
+                earlierReads);
+    }
+
+    public SnapshotOptions withLateSources(int maxCount, EarlierReads reads) {
+        return new SnapshotOptions(
+                maxStalenessMicros,
+                stalenessWaitMicros,
+                minTimestampMicros,
+                sourceNames,
+                excludedSourceNames,
+                asOfTimestampMicros,
+                joinTimestampMicros,
+                namedSnapshot,
+                isSubscription,
+                maxCount,
+                reads);
     }
 
     /** Returns whether the query is admitted and scheduled as a dashboard, ahead of scans. */

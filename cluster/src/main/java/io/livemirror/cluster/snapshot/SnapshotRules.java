@@ -13,7 +13,10 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -39,6 +42,9 @@ public final class SnapshotRules {
     /** Delayed reports make the cluster's clock look slow. */
     private static final long MAX_CLOCK_LEAD_MICROS = 1_000_000;
 
+    /** How much older than necessary a snapshot may be, so that it is also one of the sources that its query does not read. */
+    private static final long MAX_ALIGNMENT_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+
     private final Clock clock;
     private final SnapshotFloors floors = new SnapshotFloors();
 
@@ -46,7 +52,7 @@ public final class SnapshotRules {
     public sealed interface Decision {}
 
     /** The snapshot to use. */
-    public record Accepted(long timestampMicros) implements Decision {}
+    public record Accepted(ReadTimestamps timestamps) implements Decision {}
 
     /** The query fails with this error unless a later view is accepted within {@code timeoutNanos} of its start. */
     public record Refused(SqlState state, String message, long timeoutNanos) implements Decision {}
@@ -77,23 +83,103 @@ public final class SnapshotRules {
         return sources.stream().allMatch(source -> getWatermark(source, view) == SourceWatermark.FINISHED_WATERMARK);
     }
 
-    /** Chooses the newest timestamp that {@code sources}, selected from {@code catalogVersion}, have all applied. */
+    /** Like the other method, for a query that reads all the sources that {@code options} select. */
     public Decision chooseSnapshot(
-            long catalogVersion, List<SourceDefinition> sources, SnapshotOptions options, WatermarkView view) {
-        if (catalogVersion < view.getCatalogVersion()) {
+            Catalog catalog, List<SourceDefinition> sources, SnapshotOptions options, WatermarkView view) {
+        return chooseSnapshot(catalog, sources, sources, options, view);
+    }
+
+    /**
+     * Chooses the newest timestamp that {@code sources} have all applied, apart from the late ones that {@code options} allow.
+     *
+     * @param selectedSources those that {@code options} select
+     * @param sources those of them that the query can read
+     */
+    public Decision chooseSnapshot(
+            Catalog catalog,
+            List<SourceDefinition> selectedSources,
+            List<SourceDefinition> sources,
+            SnapshotOptions options,
+            WatermarkView view) {
+        if (catalog.version() < view.getCatalogVersion()) {
             return new Refused(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "this node has catalog version %d, and cannot load version %d, which the sources have saved"
-                            .formatted(catalogVersion, view.getCatalogVersion()),
+                            .formatted(catalog.version(), view.getCatalogVersion()),
                     getReplicaTimeout(options));
-        }
-        long appliedMicros = SourceWatermark.FINISHED_WATERMARK;
-        for (SourceDefinition source : sources) {
-            appliedMicros = Math.min(appliedMicros, getWatermark(source, view));
         }
         if (options.hasAsOfTimestamp()) {
             return acceptPastSnapshot(sources, options, view);
         }
+        Decision common = chooseCommonSnapshot(catalog, selectedSources, sources, options, view);
+        return common instanceof Refused refusal
+                        && options.maxLateSourceCount() > 0
+                        && options.hasStalenessLimit()
+                        && catalog.features().hasLevel5()
+                ? chooseWithLateSources(catalog, selectedSources, sources, options, view, refusal)
+                : common;
+    }
+
+    private Decision chooseWithLateSources(
+            Catalog catalog,
+            List<SourceDefinition> selectedSources,
+            List<SourceDefinition> sources,
+            SnapshotOptions options,
+            WatermarkView view,
+            Refused commonRefusal) {
+        long oldestMicros = Math.max(
+                view.getHorizonMicros(),
+                options.earlierReads().computeFloor(sources).requiredMicros());
+        Map<Integer, Long> lateMicros = new HashMap<>();
+        List<SourceDefinition> currentSources = new ArrayList<>();
+        for (SourceDefinition source : sources) {
+            long micros = Math.max(getWatermark(source, view), floors.findReadMicros(List.of(source)));
+            boolean mayBeLate = getWatermark(source, view) != SourceWatermark.NO_WATERMARK
+                    && micros != SourceWatermark.FINISHED_WATERMARK
+                    && micros >= options.minTimestampMicros();
+            if (mayBeLate
+                    && (micros < oldestMicros || findUnmetSetting(List.of(source), micros, options, view) != null)) {
+                lateMicros.put(source.id(), micros);
+            } else {
+                currentSources.add(source);
+            }
+        }
+        if (lateMicros.size() > options.maxLateSourceCount()) {
+            return new Refused(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "%s; %d sources are late, which exceeds max_late_sources=%d"
+                            .formatted(commonRefusal.message(), lateMicros.size(), options.maxLateSourceCount()),
+                    TimeUnit.MICROSECONDS.toNanos(options.stalenessWaitMicros()));
+        }
+        if (lateMicros.isEmpty()) {
+            return commonRefusal;
+        }
+        Decision decision = currentSources.isEmpty()
+                ? new Accepted(new ReadTimestamps(Collections.max(lateMicros.values())))
+                : chooseCommonSnapshot(catalog, selectedSources, currentSources, options, view);
+        if (!(decision instanceof Accepted accepted)) {
+            return decision;
+        }
+        ReadTimestamps timestamps = new ReadTimestamps(accepted.timestamps.snapshotMicros(), Map.copyOf(lateMicros));
+        floors.recordRead(sources, timestamps);
+        return new Accepted(timestamps);
+    }
+
+    private Decision chooseCommonSnapshot(
+            Catalog catalog,
+            List<SourceDefinition> selectedSources,
+            List<SourceDefinition> sources,
+            SnapshotOptions options,
+            WatermarkView view) {
+        long appliedMicros = SourceWatermark.FINISHED_WATERMARK;
+        for (SourceDefinition source : sources) {
+            appliedMicros = Math.min(appliedMicros, getWatermark(source, view));
+        }
+        boolean readsAll = sources.size() == selectedSources.size();
+        if (!readsAll) {
+            appliedMicros = alignWithFreshSources(appliedMicros, selectedSources, options, view);
+        }
+
         // Finished sources are complete at any time.
         boolean isFinished = appliedMicros == SourceWatermark.FINISHED_WATERMARK;
         long timestampMicros = Math.max(
@@ -103,19 +189,77 @@ public final class SnapshotRules {
                                 Math.max(view.getHorizonMicros(), findLastCommit(sources, view)))
                         : appliedMicros,
                 Math.max(floors.findReadMicros(sources), isFinished ? options.joinTimestampMicros() : Long.MIN_VALUE));
-        Refused refusal = findUnreadySource(sources, timestampMicros, options, view);
+        SnapshotFloors.Floor floor = floors.findFloor(sources, options)
+                .raiseTo(new SnapshotFloors.Floor(options.joinTimestampMicros(), options.joinTimestampMicros()))
+                .raiseTo(options.earlierReads().computeFloor(sources));
+        OptionalLong heldMicros = findHeldSnapshot(catalog, sources, floor.requiredMicros(), timestampMicros, view);
+        timestampMicros = heldMicros.orElse(timestampMicros);
+
+        Refused refusal = findUnreadySource(
+                sources,
+                timestampMicros,
+                heldMicros.isPresent() ? new SnapshotFloors.Floor(timestampMicros, timestampMicros) : floor,
+                heldMicros.orElse(view.getHorizonMicros()),
+                options,
+                view);
         if (refusal == null) {
             refusal = findUnmetSetting(sources, timestampMicros, options, view);
         }
         if (refusal != null) {
             return refusal;
         }
-        floors.recordSnapshot(
-                sources,
-                options,
-                new SnapshotFloors.Floor(isFinished ? findLastCommit(sources, view) : timestampMicros, timestampMicros),
-                view.getHorizonMicros());
-        return new Accepted(timestampMicros);
+        ReadTimestamps timestamps = new ReadTimestamps(timestampMicros);
+        if (readsAll) {
+            floors.recordSnapshot(
+                    sources,
+                    options,
+                    new SnapshotFloors.Floor(
+                            isFinished ? findLastCommit(sources, view) : timestampMicros, timestampMicros),
+                    view.getHorizonMicros());
+        } else {
+            floors.recordRead(sources, timestamps);
+        }
+        return new Accepted(timestamps);
+    }
+
+    /**
+     * Lowers {@code appliedMicros} to the watermarks of the fresh sources that the query does not read. A session's queries of different sources then
+     * have increasing snapshots without waiting for each other's.
+     */
+    private static long alignWithFreshSources(
+            long appliedMicros, List<SourceDefinition> selectedSources, SnapshotOptions options, WatermarkView view) {
+        long newestMicros = appliedMicros == SourceWatermark.FINISHED_WATERMARK
+                ? view.getClusterMicros()
+                : Math.max(appliedMicros, view.getClusterMicros());
+        long oldestMicros = Math.max(
+                view.getHorizonMicros(),
+                newestMicros
+                        - (options.hasStalenessLimit()
+                                ? Math.min(MAX_ALIGNMENT_MICROS, options.maxStalenessMicros() / 2)
+                                : MAX_ALIGNMENT_MICROS));
+        long alignedMicros = appliedMicros;
+        for (SourceDefinition source : selectedSources) {
+            long micros = getWatermark(source, view);
+            alignedMicros = micros >= oldestMicros ? Math.min(alignedMicros, micros) : alignedMicros;
+        }
+        return alignedMicros;
+    }
+
+    /** Below the horizon, the sources that are ahead of {@code appliedMicros} have only the snapshots that the catalog holds for silent sources. */
+    private static OptionalLong findHeldSnapshot(
+            Catalog catalog,
+            List<SourceDefinition> sources,
+            long requiredMicros,
+            long appliedMicros,
+            WatermarkView view) {
+        return catalog.silentSources().isEmpty()
+                        || (view.getHorizonMicros() != SourceWatermark.NO_WATERMARK
+                                && appliedMicros >= view.getHorizonMicros())
+                        || sources.stream().allMatch(source -> getWatermark(source, view) <= appliedMicros)
+                ? OptionalLong.empty()
+                : catalog.streamHeldSnapshots()
+                        .filter(micros -> micros >= requiredMicros && micros <= appliedMicros)
+                        .max();
     }
 
     /** Later snapshots are never older, so this node's clock may lead the cluster's only by {@link #MAX_CLOCK_LEAD_MICROS}. */
@@ -233,18 +377,22 @@ public final class SnapshotRules {
             }
         }
         Refused refusal = findUnmetSetting(sources, timestampMicros, options, view);
-        return refusal == null ? new Accepted(timestampMicros) : new Refused(refusal.state, refusal.message, 0);
+        return refusal == null
+                ? new Accepted(new ReadTimestamps(timestampMicros))
+                : new Refused(refusal.state, refusal.message, 0);
     }
 
     private @Nullable Refused findUnreadySource(
-            List<SourceDefinition> sources, long timestampMicros, SnapshotOptions options, WatermarkView view) {
-        SnapshotFloors.Floor floor = floors.findFloor(sources, options)
-                .raiseTo(new SnapshotFloors.Floor(options.joinTimestampMicros(), options.joinTimestampMicros()));
+            List<SourceDefinition> sources,
+            long timestampMicros,
+            SnapshotFloors.Floor floor,
+            long horizonMicros,
+            SnapshotOptions options,
+            WatermarkView view) {
         // A live source soon reaches a recent time of the clock. One that has not by now is not live.
         boolean awaitsPreferred = floor.preferredMicros() > getCurrentMicros(view) - MAX_AWAITED_GAP_MICROS
                 && timestampMicros >= floor.preferredMicros() - MAX_AWAITED_GAP_MICROS;
-        long oldestMicros =
-                Math.max(view.getHorizonMicros(), awaitsPreferred ? floor.preferredMicros() : floor.requiredMicros());
+        long oldestMicros = Math.max(horizonMicros, awaitsPreferred ? floor.preferredMicros() : floor.requiredMicros());
         for (SourceDefinition source : sources) {
             SourceWatermark watermark = view.findSource(source.id());
             if (watermark == null) {

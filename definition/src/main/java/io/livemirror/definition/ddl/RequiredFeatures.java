@@ -21,7 +21,8 @@ import java.util.Map;
 /** Refuses a catalog change that a node of an earlier release, which the cluster's feature level admits, could not use. */
 final class RequiredFeatures {
     /** The settings that releases have added since level 1. A node refuses the login of a role that has an unknown one. */
-    private static final Map<String, Integer> LEVELS_BY_SETTING = Map.of("snapshot_name", 3, "scan_stripe_rows", 3);
+    private static final Map<String, Integer> LEVELS_BY_SETTING =
+            Map.of("snapshot_name", 3, "scan_stripe_rows", 3, "max_late_sources", 5);
 
     /** The built-in relations and their columns that releases have added since level 1. */
     private static final Map<String, Integer> LEVELS_BY_BUILT_IN_NAME = createBuiltInLevels();

@@ -33,6 +33,11 @@ public final class Settings {
             define("max_staleness", SettingType.OPTIONAL_DURATION, "off", "Refuses a query when the lag exceeds it.");
     public static final Setting<Long> STALENESS_WAIT = define(
             "staleness_wait", SettingType.DURATION, "0", "How long a query waits for a snapshot within max_staleness.");
+    public static final Setting<Long> MAX_LATE_SOURCES = define(
+            "max_late_sources",
+            SettingType.ROW_COUNT,
+            "0",
+            "How many sources that miss max_staleness a query reads at their own watermarks.");
     public static final Setting<Long> MIN_SNAPSHOT_TIMESTAMP = define(
             "min_snapshot_timestamp",
             SettingType.OPTIONAL_TIMESTAMP,

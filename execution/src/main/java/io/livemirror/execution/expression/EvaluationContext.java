@@ -30,6 +30,11 @@ public interface EvaluationContext {
         throw createUnavailable("the snapshot timestamp");
     }
 
+    /** Returns the value of {@code late_sources()}, or null if the statement has no snapshot. */
+    default @Nullable String findLateSources() {
+        throw createUnavailable("the list of late sources");
+    }
+
     /** Returns the value of the statement parameter with the 0-based {@code index}. */
     default Literal getParameter(int index) {
         throw createUnavailable("parameter $" + (index + 1));

@@ -90,6 +90,7 @@ final class SystemFunctions {
                 "statement_timestamp() timestamptz", (context, _) -> context.getStatementTimestampMicros());
         registry.addSessionFunction(
                 "snapshot_timestamp() timestamptz", (context, _) -> context.findSnapshotTimestampMicros());
+        registry.addSessionFunction("late_sources() jsonb", (context, _) -> context.findLateSources());
         registry.addSessionFunction("localtimestamp() timestamp", (context, _) -> getLocalTimestamp(context));
         registry.addSessionFunction(
                 "current_date() date", (context, _) -> DateTimes.toDate(getLocalTimestamp(context)));

@@ -23,6 +23,7 @@ import io.livemirror.cluster.recovery.RootScrubber;
 import io.livemirror.cluster.recovery.SourceRecovery;
 import io.livemirror.cluster.recovery.StoredSnapshots;
 import io.livemirror.cluster.retention.ObjectRoots;
+import io.livemirror.cluster.snapshot.SilentSourceMonitor;
 import io.livemirror.cluster.snapshot.SnapshotService;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.cluster.source.host.SourceHostOptions;
@@ -253,7 +254,7 @@ final class Node {
             new FlushWarmup(host, catalogs::getCatalog).startThread();
         }
         Supplier<LoadReport> loadReports = () -> host.callNode(LoadReport::collect);
-        addService(Balancer.start(catalogs, transport, loadReports));
+        addService(Balancer.start(catalogs, transport, loadReports, new SilentSourceMonitor(host.getWatermarks())));
         PlannedRestarts restarts = new PlannedRestarts(catalogs, peerCalls, loadReports);
         addService(new CommitRecorder(
                         objectStore, transport.getLocalNodeId(), () -> host.callNode(SourceNode::listPartialCommits))

@@ -1,7 +1,6 @@
 package io.livemirror.cluster.source.host;
 
 import io.livemirror.catalog.CatalogService;
-import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestService;
 import io.livemirror.cluster.source.IngestStream;
@@ -11,6 +10,7 @@ import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.pin.ClusterPins;
 import io.livemirror.cluster.source.replay.ReplayThreads;
 import io.livemirror.cluster.source.watermark.LagAnalyzer;
+import io.livemirror.cluster.source.watermark.WatermarkTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.Disk;
@@ -220,7 +220,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         loop.execute(() -> node.setWarmUpMeter(meter));
     }
 
-    public ClusterWatermarks getWatermarks() {
+    public WatermarkTable getWatermarks() {
         return node.getWatermarks();
     }
 

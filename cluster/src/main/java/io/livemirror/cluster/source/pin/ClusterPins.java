@@ -1,5 +1,7 @@
 package io.livemirror.cluster.source.pin;
 
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.entry.SteadyClock;
@@ -35,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,6 +90,10 @@ public final class ClusterPins implements MessageReceiver {
     private volatile @Nullable List<SnapshotLease> retainedLeases;
     private long nextProbeMicros;
     private final Map<Long, SnapshotLease> ownLeases = new LinkedHashMap<>();
+
+    /** Those of the snapshots that the catalog holds for silent sources. Every node derives its own, so they are not passed on. */
+    private List<SnapshotLease> heldLeases = List.of();
+
     private boolean hasOwnChanges;
     private long appliedChangeCount;
 
@@ -308,7 +315,7 @@ public final class ClusterPins implements MessageReceiver {
         ReplicaPins replica = replicas.get(sourceId);
         long nowMicros = clock.getMicros();
         for (int gatewayId : listRunningGatewayIds()) {
-            for (SnapshotLease lease : table.getLeases(gatewayId)) {
+            for (SnapshotLease lease : listLeases(gatewayId)) {
                 ReplicaPins.Hold hold = replica != null && lease.sourceIds().get(sourceId) && !isRevoked(lease)
                         ? replica.holds.get(lease.timestampMicros())
                         : null;
@@ -335,6 +342,18 @@ public final class ClusterPins implements MessageReceiver {
         table.setMemberIds(memberIds);
         unheardPeerIds.retainAll(memberIds);
         applyLeases();
+    }
+
+    /** Keeps the snapshots of the catalog's silent sources. It must precede each horizon that omits those sources. */
+    public synchronized void setHeldSnapshots(Catalog catalog) {
+        List<SourceDefinition> sources = List.copyOf(catalog.sources().values());
+        List<SnapshotLease> leases = catalog.streamHeldSnapshots()
+                .mapToObj(micros -> SnapshotLease.create(micros & Long.MAX_VALUE, micros, sources, true, 0))
+                .toList();
+        if (!leases.equals(heldLeases)) {
+            heldLeases = leases;
+            applyLeases();
+        }
     }
 
     /** Returns a number that increases whenever there are new leases to pass on. */
@@ -423,12 +442,17 @@ public final class ClusterPins implements MessageReceiver {
     private void answerRequest(int gatewayId, SnapshotLease lease) {
         BitSet pinnedIds = new BitSet();
         BitSet refusedIds = new BitSet();
+        // A checkpoint has such a snapshot, although no reader may have restored it yet.
+        boolean isHeld = heldLeases.stream().anyMatch(held -> held.timestampMicros() == lease.timestampMicros());
         replicas.forEach((sourceId, replica) -> {
             replica.pinAppliedTimestamps();
             ReplicaPins.Hold hold = replica.holds.get(lease.timestampMicros());
             pinnedIds.set(
                     sourceId,
-                    hold != null && hold.pin != null && hold.pin.pin.getTables().containsTables(lease.tables()));
+                    hold != null
+                            && (hold.pin != null
+                                    ? hold.pin.pin.getTables().containsTables(lease.tables())
+                                    : isHeld && lease.timestampMicros() < replica.store.getHorizon()));
             refusedIds.set(sourceId, hold == null || lease.timestampMicros() < replica.store.getHorizon());
         });
         if (gatewayId == nodeId) {
@@ -461,9 +485,16 @@ public final class ClusterPins implements MessageReceiver {
                 .toList();
     }
 
+    private List<SnapshotLease> listLeases(int gatewayId) {
+        return gatewayId != nodeId || heldLeases.isEmpty()
+                ? table.getLeases(gatewayId)
+                : Stream.concat(heldLeases.stream(), table.getLeases(gatewayId).stream())
+                        .toList();
+    }
+
     /** The durable leases of a gateway that refuses connections lose their sources, so that they keep only checkpoints. */
     private List<SnapshotLease> listEffectiveLeases(int gatewayId) {
-        List<SnapshotLease> leases = table.getLeases(gatewayId);
+        List<SnapshotLease> leases = listLeases(gatewayId);
         return monitor.hasEnded(gatewayId, table.getVersion(gatewayId))
                 ? leases.stream()
                         .filter(lease -> lease.isDurable() && !lease.sourceIds().isEmpty())

@@ -152,6 +152,7 @@ public final class WatermarkExchange {
         topology = ReportTopology.computeFor(nodeId, catalog);
         schedule = new ReportSchedule(topology.tickMicros(), topology.planeIndex());
         pins.setMemberIds(catalog.nodes().keySet());
+        pins.setHeldSnapshots(catalog);
         replicas.keySet().retainAll(catalog.sources().keySet());
         relayMicros.keySet().retainAll(catalog.nodes().keySet());
         catalog.nodes().keySet().forEach(peerId -> relayMicros.putIfAbsent(peerId, clock.getMicros()));
@@ -418,7 +419,10 @@ public final class WatermarkExchange {
             hasRequestedCatalog = true;
             CatalogExchange.requestCatalog(transport, peerId, catalog.version());
         }
-        if (message.leases().length > 0 && pins.mergeLeases(peerId, message.leases())) {
+        // A newer catalog can hold a snapshot below the peer's horizon.
+        if (message.leases().length > 0
+                && pins.mergeLeases(peerId, message.leases())
+                && message.catalogVersion() <= catalog.version()) {
             peerHorizonMicros = Math.max(peerHorizonMicros, message.horizonMicros());
         }
         // Until the peer has heard from this process, the age of what it sends is unknown.

@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.watermark;
 
 import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.SilentSource;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.SourceStatus;
@@ -118,6 +119,11 @@ public final class WatermarkTable implements ClusterWatermarks {
     /** Returns the status of each source, by id. Like {@link #getView}, it may block for a round trip. */
     public List<SourceStatus> getStatuses() {
         return computeStatuses(getView(), _ -> true);
+    }
+
+    /** Returns the status of each source, by id, without subscribing or blocking. */
+    public List<SourceStatus> getCurrentStatuses() {
+        return computeStatuses(getCurrentView(), _ -> true);
     }
 
     /** Returns the status of each source that {@code nodeId} serves, without subscribing or blocking. */
@@ -321,10 +327,15 @@ public final class WatermarkTable implements ClusterWatermarks {
                 () -> {
                     long lowestMicros = Long.MAX_VALUE;
                     long highestFinishedMicros = ControlMessage.NONE;
+                    boolean hasSilentSource = false;
                     for (SourceDefinition definition : catalog.sources().values()) {
                         if (!definition.staged()) {
                             SourceReports source = sources.get(definition.id());
                             ReplicaReport report = source == null ? null : source.getHighestServing();
+                            if (isSilent(catalog.silentSources().get(definition.id()), report)) {
+                                hasSilentSource = true;
+                                continue;
+                            }
                             if (report == null) {
                                 return ControlMessage.NONE;
                             }
@@ -336,9 +347,20 @@ public final class WatermarkTable implements ClusterWatermarks {
                                             report.progress().commitMicros()));
                         }
                     }
-                    return lowestMicros == Long.MAX_VALUE ? highestFinishedMicros : lowestMicros;
+                    if (lowestMicros != Long.MAX_VALUE) {
+                        return lowestMicros;
+                    }
+                    return hasSilentSource ? ControlMessage.NONE : highestFinishedMicros;
                 },
                 ControlMessage.NONE);
+    }
+
+    /** A source that has resumed stops the horizon again. The first horizon omits it, because restored replicas can be that far ahead. */
+    private boolean isSilent(@Nullable SilentSource silent, @Nullable ReplicaReport report) {
+        return silent != null
+                && (report == null
+                        || horizonMicros == ControlMessage.NONE
+                        || report.getPinnableMicros() == silent.watermarkMicros());
     }
 
     private void putReport(int nodeId, ReplicaReport report) {

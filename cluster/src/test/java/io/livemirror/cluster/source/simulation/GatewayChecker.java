@@ -2,6 +2,7 @@ package io.livemirror.cluster.source.simulation;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.cluster.snapshot.ReadTimestamps;
 import io.livemirror.cluster.snapshot.SnapshotOptions;
 import io.livemirror.cluster.snapshot.SnapshotRules;
 import io.livemirror.cluster.source.CatalogBarrier;
@@ -110,8 +111,8 @@ final class GatewayChecker {
         WatermarkView view = node.getWatermarks().getCurrentView();
         List<SourceDefinition> sources = SnapshotRules.selectSources(catalog, SnapshotOptions.DEFAULT);
         if (SnapshotRules.areFinished(sources, view)
-                || !(gateway.rules.chooseSnapshot(catalog.version(), sources, SnapshotOptions.DEFAULT, view)
-                        instanceof SnapshotRules.Accepted(long timestampMicros))) {
+                || !(gateway.rules.chooseSnapshot(catalog, sources, SnapshotOptions.DEFAULT, view)
+                        instanceof SnapshotRules.Accepted(ReadTimestamps(long timestampMicros, var _)))) {
             return;
         }
         Invariant.SNAPSHOT_NEVER_DECREASES.check(

@@ -203,7 +203,7 @@ class WatermarkTest {
                 leader.process.sourceNode.getWatermarks().noteDemand();
                 cluster.scheduler.runFor(50 * Scheduler.MILLISECOND);
                 decision = rules.chooseSnapshot(
-                        cluster.getCatalog().version(),
+                        cluster.getCatalog(),
                         SnapshotRules.selectSources(cluster.getCatalog(), options),
                         options,
                         leader.process.sourceNode.getWatermarks().getCurrentView());
