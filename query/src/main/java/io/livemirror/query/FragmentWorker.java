@@ -71,7 +71,8 @@ final class FragmentWorker {
                 .createTask(
                         (flags & MessageType.FRESHNESS_LIMIT_FLAG) != 0,
                         (flags & MessageType.OWNER_FLAG) != 0 ? QueryOwner.readFrom(message) : QueryOwner.SYSTEM);
-        FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
+        task.setGatewayNodeId(gatewayNodeId);
+FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
         // Only the gateway knows whether the query has returned rows.
         task.setReleaseHandler(mayRestart -> MessageType.RELEASE_REQUEST.sendValues(
                 node.transport(), gatewayNodeId, fragmentId, mayRestart ? 1 : 0));

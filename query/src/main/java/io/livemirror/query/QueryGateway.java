@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import io.livemirror.execution.scheduler.TaskTimes;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.QueryOwner;
@@ -21,6 +22,9 @@ public interface QueryGateway {
 
     /** Returns the snapshots that are pinned on this node by a lease. Short queries do not take one. */
     List<PinStatus> listPins();
+
+    /** Returns where the time of this node's latest queries and fragments went. */
+    List<TaskTimes> listTasks();
 
     /** Returns the node's budget for queries. */
     MemoryPool getMemoryPool();

@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import io.livemirror.execution.scheduler.TaskTimes;
 import io.livemirror.catalog.GatewayCatalogs;
 import io.livemirror.cluster.snapshot.NamedSnapshotPins;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -219,6 +220,11 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     @Override
     public List<PinStatus> listPins() {
         return node.pins().getLeases().listPins();
+    }
+
+    @Override
+    public List<TaskTimes> listTasks() {
+        return node.scheduler().getHistory().listTasks();
     }
 
     /** Returns how many queries and fragments this node has started. */

@@ -116,6 +116,14 @@ public final class StatusExchange {
         return segments;
     }
 
+    /** Below feature level 5 it asks only this node. */
+    SortedMap<Integer, Report> collectTaskReports() {
+        Catalog catalog = catalogService.getCatalog();
+        return collectReports(
+                catalog.features().hasLevel5() ? catalog.nodes().keySet() : List.of(transport.getLocalNodeId()),
+                new Request(Topic.TASKS, null, null, false));
+    }
+
     byte[] readHistorySegment(int nodeId, QueryHistory.Segment segment) {
         Report report = collectReports(List.of(nodeId), new Request(Topic.HISTORY, null, null, false, segment))
                 .get(nodeId);

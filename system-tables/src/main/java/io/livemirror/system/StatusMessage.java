@@ -1,5 +1,6 @@
 package io.livemirror.system;
 
+import io.livemirror.execution.scheduler.TaskTimes;
 import io.livemirror.catalog.SecondaryIndex;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.connector.spi.ConnectorStatus;
@@ -24,8 +25,10 @@ record StatusMessage(
         /** Only at feature level 3. */
         INDEXES,
         /** Needs feature level 3. */
-        HISTORY
-    }
+        HISTORY,
+/** Needs feature level 5. */
+TASKS
+}
 
     record Request(
             Topic topic,
@@ -54,7 +57,7 @@ record StatusMessage(
             List<PinStatus> pins,
             @Nullable List<IndexReport> indexes,
             SessionSignal.@Nullable Result signalResult,
-            @Nullable HistoryReport history) {}
+            @Nullable HistoryReport history, @Nullable List<TaskTimes> tasks) {}
 
     /** One replica's part of a secondary index. */
     record IndexReport(SecondaryIndex index, int sourceId, IndexProgress progress) {}

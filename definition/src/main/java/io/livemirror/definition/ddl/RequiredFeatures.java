@@ -99,6 +99,7 @@ final class RequiredFeatures {
 
     private static Map<String, Integer> createBuiltInLevels() {
         Map<String, Integer> levels = new HashMap<>();
+        levels.put("system.query_tasks", 5);
         List.of("published_name", "published_column_names", "mirrored_column_names")
                 .forEach(name -> levels.put("system.tables." + name, 2));
         List.of("sender", "network", "admission", "sync", "replay", "report", "pause")

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * while it holds a slot of its {@link SlotPool}. It gives the slot up while it blocks, and between morsels if a more
  * urgent request waits.
  *
- * <p>A query runs in the foreground pool, at normal OS priority, while it is {@linkplain QueryTask#isShort short}, so it
+ * <p>A query runs in the foreground pool, at normal OS priority, while it is {@linkplain TaskPriority#isShort short}, so it
  * never waits for a scan. It then moves to the background pool, which has low OS priority. Each pool has only as
  * many slots as its {@link SlotThrottle} finds idle cores for.
  */
@@ -37,7 +37,10 @@ public final class QueryScheduler implements AutoCloseable {
     /** Less replay than this needs no idle core. Throttling for it would only make nodes that share a machine yield to each other's scans. */
     private static final double MIN_PROTECTED_REPLAY_CORES = 0.05;
 
-    private static final long MIN_IDLE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Queries that use a smaller share of the cores do not delay replay. */
+ private static final double MIN_SCANNING_SHARE = 0.125;
+
+private static final long MIN_IDLE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The threads that are in {@link QueryTask#waitForConsumer}. */
     final AtomicInteger suspendedThreadCount = new AtomicInteger();
@@ -59,6 +62,7 @@ public final class QueryScheduler implements AutoCloseable {
     final SlotPool background;
 
     private final int slotCount;
+ private final TaskHistory history = new TaskHistory();
     private final LongAdder taskCount = new LongAdder();
     private final IdleCores idleCores = new IdleCores();
     private final ReplayHeadroom headroom = new ReplayHeadroom();
@@ -93,11 +97,11 @@ public final class QueryScheduler implements AutoCloseable {
         threadStarter.prestartCoreThread();
     }
 
-    private SlotPool createPool(double minCores, double headroomShare, boolean isSharedByRole) {
+    private SlotPool createPool(double minCores, double headroomShare, boolean isBackground) {
         int coreCount = idleCores.getCoreCount();
         SlotThrottle throttle = new SlotThrottle(
                 slotCount, Math.max(minCores, GUARANTEED_SHARE * coreCount), headroomShare * coreCount);
-        return new SlotPool(slotCount, isSharedByRole, throttle, this::startThread);
+        return new SlotPool(slotCount, isBackground, throttle, this::startThread);
     }
 
     /** Returns the scheduling state of new work that belongs to no role. */
@@ -113,6 +117,10 @@ public final class QueryScheduler implements AutoCloseable {
 
     public RoleMemories.RoleMemory getRoleMemory(QueryOwner owner) {
         return roleMemories.getMemory(owner);
+    }
+
+    public TaskHistory getHistory() {
+        return history;
     }
 
     public long countTasks() {
@@ -133,17 +141,20 @@ public final class QueryScheduler implements AutoCloseable {
         previousReplayCpuNanos = replayCpuNanos;
         idleReplayNanos = isReplaying ? 0 : idleReplayNanos + elapsedNanos;
         double headroomFraction = headroom.updateFraction(
-                ChangeStage.REPLAY_QUEUE.getDelayCount(), ChangeStage.REPLAY_QUEUE.getSlowDelayCount());
+                ChangeStage.REPLAY_QUEUE.getDelayCount(), ChangeStage.REPLAY_QUEUE.getSlowDelayCount(),
+                background.throttle.getUsedCores() + foreground.throttle.getUsedCores() >= MIN_SCANNING_SHARE * idleCores.getCoreCount());
+        boolean isReplayIdle = idleReplayNanos >= MIN_IDLE_REPLAY_NANOS;
         for (SlotPool pool : List.of(foreground, background)) {
             int throttledCount = pool.throttle.computeSlotCount(
-                    pool.getSlotCount(), pool.getWaitingCount() > 0, elapsedNanos, idleCoreCount, headroomFraction);
-            pool.setSlotCount(idleReplayNanos >= MIN_IDLE_REPLAY_NANOS ? slotCount : throttledCount);
+                    pool.getSlotCount(), pool.getWaitingCount() > 0, elapsedNanos, idleCoreCount, isReplayIdle ? 0 : headroomFraction);
+            pool.setSlotCount(isReplayIdle ? Math.max(slotCount, throttledCount) : throttledCount);
             // A lock's holder can wait for memory, a device or a slot. Other queries get the slots of those that it
             // blocks.
             pool.setBlockedCount((int) threads.stream()
                     .filter(thread -> thread.sampleIsBlockedInSlot(pool))
                     .count());
         }
+ background.grantOverdueRequest();
     }
 
     /** Ends idle threads, and the others when their work is done. */

@@ -1,5 +1,6 @@
 package io.livemirror.execution.scheduler;
 
+import io.livemirror.core.time.Clock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ResourceShare;
@@ -35,6 +36,10 @@ public final class QueryTask implements MemoryHolder {
     private static final long PARALLEL_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long ACCOUNTING_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    /** Less CPU time than this before a wait is not worth reading the clock. */
+    private static final long MIN_ACCOUNTED_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
+    private static final long DISPATCH_SLOT_RETENTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_COMPUTATION_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long COMPUTATION_SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MAX_DEFERRED_CANCELLATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -47,26 +52,15 @@ public final class QueryTask implements MemoryHolder {
     private static final long SUSPENDED_THREAD_BYTES = 320 << 10;
 
     private static final int STREAM_BUFFER_DIVISOR = 4;
-    private static final long MAX_FRESH_FOREGROUND_MILLIS = 200;
-    private static final long MAX_SMALL_FOREGROUND_MILLIS = 50;
-    private static final long FOREGROUND_DELAY_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    
     /** Foreground helpers compete with replay, so one query occupies at most this fraction of the slots. */
     private static final int FOREGROUND_SLOT_DIVISOR = 3;
 
-    private static final long[] LEVEL_END_MILLIS = {5, 50, 1_000, 10_000};
-    // The steps exceed a round of all waiting scans, or the order would degenerate to that of arrival under load.
-    private static final long[] FRESH_DELAY_MILLIS = {0, 5, 20, 1_500, 2_000};
-    private static final long[] DEFAULT_DELAY_MILLIS = {2, 500, 1_500, 2_000, 2_500};
+    
 
-    /** Ordinary scans are at this level. The oldest goes first, because alternating would make all of them finish late. */
-    private static final int AGING_LEVEL = 2;
-
-    private static final int AGING_DIVISOR = 32;
-
-    /** In the background, the queries with a freshness limit that are up to the {@link #AGING_LEVEL} get this many times the CPU time of all others. */
-    private static final int DASHBOARD_WEIGHT = 8;
-
-    private final long createdNanos = System.nanoTime();
+    final long createdNanos = System.nanoTime();
+ final TaskPriority priority;
+ final WaitTimes waitTimes = new WaitTimes();
     private final QueryScheduler scheduler;
     private final boolean hasFreshnessLimit;
     private final QueryOwner owner;
@@ -88,9 +82,9 @@ public final class QueryTask implements MemoryHolder {
     private final List<ParallelLoop> serialLoops = new ArrayList<>();
     private volatile boolean hasClient;
     private volatile boolean isParallel;
-    private volatile boolean hasSmallInput;
+    private volatile int gatewayNodeId = TaskTimes.GATEWAY_TASK;
     private volatile boolean isStreaming;
-    private volatile boolean sharesReads;
+    
     private volatile boolean runsOnCaller;
     private volatile boolean hasAbandonedCaller;
     private volatile @Nullable LivemirrorException cancellation;
@@ -108,6 +102,7 @@ public final class QueryTask implements MemoryHolder {
         this.scheduler = scheduler;
         this.hasFreshnessLimit = hasFreshnessLimit;
         this.owner = owner;
+ priority = new TaskPriority(hasFreshnessLimit, owner, runNanos::get);
         roleMemory = scheduler.getRoleMemory(owner);
         memory = roleMemory.getPool().createUnlimitedChild();
         spillPool = roleMemory.getSpillPool().createUnlimitedChild();
@@ -194,7 +189,31 @@ public final class QueryTask implements MemoryHolder {
     /** Runs {@code body} on a query thread, once per task. It runs even if the task is cancelled first. */
     public void start(Runnable body) {
         hasClient = true;
-        scheduler.foreground.submitBody(this, body);
+        isParallel = !priority.isShort();
+        (isParallel ? scheduler.background : scheduler.foreground).submitBody(this, () -> runAndRecord(body));
+    }
+
+    private void runAndRecord(Runnable body) {
+        try {
+            body.run();
+        } finally {
+            long elapsedNanos = System.nanoTime() - createdNanos;
+            if (elapsedNanos >= TaskHistory.MIN_ELAPSED_NANOS) {
+                recordCpuTime();
+                long startMicros = Clock.SYSTEM.getWallMicros() - TimeUnit.NANOSECONDS.toMicros(elapsedNanos);
+                scheduler.getHistory().addTask(waitTimes.describeTask(this, gatewayNodeId, startMicros, elapsedNanos));
+            }
+        }
+    }
+
+    /** States that the task is a fragment of a query on that node. */
+    public void setGatewayNodeId(int nodeId) {
+        gatewayNodeId = nodeId;
+    }
+
+    /** States that the task's query takes at least {@code costNanos} of CPU time on a node, although the task may run only a part of it. */
+    public void setExpectedCost(long costNanos) {
+        priority.expectedCostNanos = costNanos;
     }
 
     /** Returns a thread for a session, on which {@link #runOnCaller} can run its short queries. */
@@ -215,7 +234,7 @@ public final class QueryTask implements MemoryHolder {
     public void runOnCaller(Runnable body) {
         hasClient = true;
         runsOnCaller = true;
-        QueryThread.getCurrent().runBorrowed(scheduler, this, body);
+        QueryThread.getCurrent().runBorrowed(scheduler, this, () -> runAndRecord(body));
     }
 
     /** Does nothing unless the task runs in {@link #runOnCaller}. */
@@ -251,20 +270,16 @@ public final class QueryTask implements MemoryHolder {
 
     /** States that the task reads few rows. It then stays in the foreground longer, which it needs while its code is cold. */
     public void markSmallInput() {
-        hasSmallInput = true;
+        priority.hasSmallInput = true;
     }
 
-    /** Makes the task alternate with others at every yield, whatever their age and CPU time. */
+    /** Makes the task alternate with others that share their reads, whatever their age. */
     public void markSharedScan() {
-        sharesReads = true;
-    }
-
-    boolean sharesReads() {
-        return sharesReads;
+        priority.sharesReads = true;
     }
 
     public boolean hasSmallInput() {
-        return hasSmallInput;
+        return priority.hasSmallInput;
     }
 
     public int getParallelism() {
@@ -329,7 +344,7 @@ public final class QueryTask implements MemoryHolder {
             if (totalNanos >= PARALLEL_THRESHOLD_NANOS) {
                 enableHelpers();
             }
-            boolean mustMove = !thread.isInBackground() && !isShort();
+            boolean mustMove = !thread.isInBackground() && !priority.isShort();
             if (mustMove && thread.belongsToSession()) {
                 abandonCallerThread();
             } else if (!thread.hasSlot) {
@@ -386,6 +401,12 @@ public final class QueryTask implements MemoryHolder {
         waitIgnoringCancellation(() -> findStopCause() != null || condition.getAsBoolean(), remainingNanos);
         QueryThread.getCurrent().cancellableRunNanos = 0;
         throwIfCancelled();
+    }
+
+    /** Like the above, for a thread that then hands out work. Other nodes would be idle while it queued for a slot, so it borrows one for a millisecond. */
+    public void waitToDispatch(BooleanSupplier condition, LongSupplier remainingNanos) {
+        QueryThread.getCurrent().slotRetentionNanos = DISPATCH_SLOT_RETENTION_NANOS;
+        waitUntil(condition, remainingNanos);
     }
 
     /**
@@ -483,6 +504,14 @@ public final class QueryTask implements MemoryHolder {
         }
     }
 
+    /** Accounts for the CPU time of a thread that is about to give up its slot. */
+    void recordRecentCpuTime(QueryThread thread) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - thread.accountedNanos >= MIN_ACCOUNTED_NANOS) {
+            runNanos.addAndGet(thread.takeCpuNanos(nowNanos));
+        }
+    }
+
     /** Includes the remote fragments that have completed. Thread-safe. */
     public QueryUsage getUsage() {
         return new QueryUsage(queuedNanos.get(), runNanos.get() + remoteCpuNanos.get(), scannedRowCount.get());
@@ -516,20 +545,31 @@ public final class QueryTask implements MemoryHolder {
 
     /** Calls code that may block, without a slot. */
     public <T> T callBlocking(Supplier<T> blockingCall) {
-        return callWithoutSlot(blockingCall, QueryThread.getCurrent().slotRetentionNanos > 0 ? 0 : Long.MAX_VALUE);
+        return callWithoutSlot(blockingCall, false, getSlotTimeoutNanos());
     }
 
-    private <T> T callWithoutSlot(Supplier<T> blockingCall, long slotTimeoutNanos) {
+    void waitForIo(Runnable action) {
+        callWithoutSlot(() -> { action.run(); return true; }, true, getSlotTimeoutNanos());
+    }
+
+    private static long getSlotTimeoutNanos() {
+        return QueryThread.getCurrent().slotRetentionNanos > 0 ? 0 : Long.MAX_VALUE;
+    }
+
+    private <T> T callWithoutSlot(Supplier<T> blockingCall, boolean isForIo, long slotTimeoutNanos) {
         QueryThread thread = QueryThread.getCurrent();
         if (!thread.hasSlot) {
             return blockingCall.get();
         }
-        thread.hasSlot = false;
+        recordRecentCpuTime(thread);
+thread.hasSlot = false;
         thread.getPool().releaseSlot();
+ long startNanos = System.nanoTime();
         try {
             return blockingCall.get();
         } finally {
-            thread.getPool().acquireSlot(this, thread, slotTimeoutNanos);
+            waitTimes.recordWait(isForIo, System.nanoTime() - startNanos);
+thread.getPool().acquireSlot(this, thread, slotTimeoutNanos);
             thread.hasSlot = true;
         }
     }
@@ -541,19 +581,12 @@ public final class QueryTask implements MemoryHolder {
 
     /** Returns whether the task is still on one thread, or reads only small tables and is short. */
     boolean isTiny() {
-        return hasClient && (!isParallel || (hasSmallInput && isShort()));
-    }
-
-    /** Returns whether the task has used so little CPU time that it may compete with replay. */
-    boolean isShort() {
-        long defaultMillis = hasSmallInput ? MAX_SMALL_FOREGROUND_MILLIS : LEVEL_END_MILLIS[0];
-        return runNanos.get()
-                < TimeUnit.MILLISECONDS.toNanos(hasFreshnessLimit ? MAX_FRESH_FOREGROUND_MILLIS : defaultMillis);
-    }
+        return hasClient && (!isParallel || (priority.hasSmallInput && priority.isShort()));
+}
 
     /** Without a freshness limit, a task that needs helpers is about to become long. */
     SlotPool getHelperPool() {
-        return hasFreshnessLimit && isShort() ? scheduler.foreground : scheduler.background;
+        return hasFreshnessLimit && priority.isShort() ? scheduler.foreground : scheduler.background;
     }
 
     /** A helper adds no throughput while many scans wait for slots or memory, and has its own stack, buffers and hash table. */
@@ -568,11 +601,7 @@ public final class QueryTask implements MemoryHolder {
                 && (!isStreaming || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS);
     }
 
-    ResourceShare getCpuShare() {
-        return hasFreshnessLimit && runNanos.get() < TimeUnit.MILLISECONDS.toNanos(LEVEL_END_MILLIS[AGING_LEVEL])
-                ? owner.share().withClassWeight(DASHBOARD_WEIGHT)
-                : owner.share();
-    }
+    
 
     /** The thread may hold a lock that the slots' holders need, so it takes a slot back without waiting for one. */
     boolean waitForMemory(MemoryWait wait) {
@@ -580,7 +609,7 @@ public final class QueryTask implements MemoryHolder {
         QueryThread.getCurrent().cancellableRunNanos = 0;
         scheduler.memoryWaiterCount.incrementAndGet();
         try {
-            return callWithoutSlot(() -> wait.waitUntilReserved(this, this::throwIfCancelled), 0);
+            return callWithoutSlot(() -> wait.waitUntilReserved(this, this::throwIfCancelled), false, 0);
         } finally {
             scheduler.memoryWaiterCount.decrementAndGet();
         }
@@ -617,38 +646,5 @@ public final class QueryTask implements MemoryHolder {
         });
     }
 
-    /**
-     * Returns the delay of a request in {@code pool}. In the foreground each doubling of the CPU time adds more than a round of
-     * all waiting dashboards takes, so that the cheapest queries go first under any overload.
-     */
-    long getDelayNanos(SlotPool pool, long nowNanos) {
-        // Before its code is compiled, a small query takes several levels. It must not then wait for dashboards.
-        if (pool == scheduler.foreground && hasSmallInput && !hasFreshnessLimit) {
-            return TimeUnit.MILLISECONDS.toNanos(DEFAULT_DELAY_MILLIS[0]);
-        }
-        long levelCount = runNanos.get() / TimeUnit.MILLISECONDS.toNanos(LEVEL_END_MILLIS[0]);
-        return pool == scheduler.foreground && levelCount > 0
-                ? FOREGROUND_DELAY_STEP_NANOS * (Long.SIZE - Long.numberOfLeadingZeros(levelCount))
-                : getDelayNanos(nowNanos);
-    }
-
-    /** Returns how long this task's requests may wait behind newer ones. It grows with the task's CPU time. */
-    long getDelayNanos(long nowNanos) {
-        if (sharesReads && !hasFreshnessLimit && !isShort()) {
-            return TimeUnit.MILLISECONDS.toNanos(DEFAULT_DELAY_MILLIS[AGING_LEVEL]);
-        }
-        long runMillis = TimeUnit.NANOSECONDS.toMillis(runNanos.get());
-        int level = 0;
-        while (level < LEVEL_END_MILLIS.length && runMillis >= LEVEL_END_MILLIS[level]) {
-            level++;
-        }
-        long delayNanos =
-                TimeUnit.MILLISECONDS.toNanos((hasFreshnessLimit ? FRESH_DELAY_MILLIS : DEFAULT_DELAY_MILLIS)[level]);
-        if (hasFreshnessLimit || level != AGING_LEVEL) {
-            return delayNanos;
-        }
-        return Math.max(
-                TimeUnit.MILLISECONDS.toNanos(DEFAULT_DELAY_MILLIS[level - 1]),
-                delayNanos - (nowNanos - createdNanos) / AGING_DIVISOR);
-    }
+    
 }

@@ -40,6 +40,7 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
     boolean hasSlot = true;
 
     long sliceStartNanos;
+ boolean wasOverdue;
     long accountedNanos;
     /** The CPU time that the pool has yet to charge to the task's role. */
     long unchargedNanos;
@@ -114,6 +115,8 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         hasSlot = owner.foreground.getSlotCount() < owner.getSlotCount();
         if (hasSlot) {
             owner.foreground.acquireSlot(task, this);
+        } else {
+            accountedNanos = System.nanoTime();
         }
         try {
             runBody(task, body);
@@ -176,10 +179,7 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
             task.abandonCallerThread();
             task.throwIfCancelled();
         }
-        task.callBlocking(() -> {
-            action.run();
-            return true;
-        });
+        task.waitForIo(action);
     }
 
     /**
@@ -209,9 +209,11 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         ThreadPriority.lowerCurrentThread();
     }
 
-    void startTimeSlice() {
+    void startTimeSlice(SlotRequest request) {
         sliceStartNanos = System.nanoTime();
         accountedNanos = sliceStartNanos;
+        wasOverdue = request.isOverdue;
+        request.task.waitTimes.recordGrant(request, sliceStartNanos);
     }
 
     /**
@@ -226,6 +228,10 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         getPool().throttle.recordUsage(accountedCpuNanos - previousNanos);
         long cpuNanos = Math.min(elapsedNanos, accountedCpuNanos - previousNanos);
         unchargedNanos += cpuNanos;
+        QueryTask task = currentTask;
+        if (task != null && hasSlot) {
+            task.waitTimes.recordOffCpuTime(elapsedNanos - cpuNanos);
+        }
         return cpuNanos;
     }
 
@@ -251,12 +257,12 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         if (request.pool != pool) {
             moveToBackground();
         }
-        runBody(request.task, Objects.requireNonNull(request.body));
+        startTimeSlice(request);
+runBody(request.task, Objects.requireNonNull(request.body));
         return true;
     }
 
     private void runBody(QueryTask task, Runnable body) {
-        startTimeSlice();
         currentTask = task;
         getBudget().setPool(task.getMemory());
         task.threadCount.incrementAndGet();
@@ -265,7 +271,9 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
         } catch (RuntimeException | Error e) {
             LOGGER.error("query thread {} has an unhandled failure", getName(), e);
         } finally {
-            getBudget().restoreUsage(ThreadBudget.Usage.NONE);
+            task.recordRecentCpuTime(this);
+ slotRetentionNanos = 0;
+getBudget().restoreUsage(ThreadBudget.Usage.NONE);
             task.threadCount.decrementAndGet();
             getPool().chargeCpuTime(getPool().getShare(task), this);
         }

@@ -1,5 +1,7 @@
 package io.livemirror.execution.scheduler;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import io.livemirror.core.thread.FairQueue;
 import io.livemirror.core.thread.ResourceShare;
 import java.util.ArrayDeque;
@@ -13,14 +15,22 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The slots and threads of one OS priority. A pool can be shared by role, through a {@link FairQueue} of CPU time. Within a
- * role, or else within the pool, slots go to the requests with the earliest deadlines, so urgent queries go
- * first, and a long one still gets a time slice once it has waited for its delay. Each pool has its own lock, which a
+ * The slots and threads of one OS priority. The foreground's slots go to the requests with the earliest deadlines. The background is shared by role,
+ * through a {@link FairQueue} of CPU time, and within a role by {@linkplain TaskPriority#getRank rank}. Each pool has its own lock, which a
  * descheduled thread of the other pool therefore cannot hold.
+ *
+ * <p>A slot is unused from its grant until the next thread runs, which takes milliseconds on a virtual machine under steal. Threads therefore
+ * keep their slots unless a more urgent request waits.
  */
 final class SlotPool {
     private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long ROLE_TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final long CHARGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** Scans that share their reads alternate this often, so that each finds the other's blocks in the buffer pool. */
+    private static final long SHARED_SCAN_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long OVERDUE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     /** The CPU time for which a role that has been idle goes first. */
     private static final long MAX_ROLE_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -32,13 +42,12 @@ final class SlotPool {
 
     final SlotThrottle throttle;
     private final int maxSlotCount;
-    private final boolean isSharedByRole;
+    private final boolean isBackground;
 
     private final int maxIdleThreadCount;
     private final Consumer<SlotRequest> threadFactory;
-    private final FairQueue<SlotRequest> requests = new FairQueue<>(
-            MAX_ROLE_CREDIT_NANOS,
-            () -> new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos)));
+    private final FairQueue<SlotRequest> requests = new FairQueue<>(MAX_ROLE_CREDIT_NANOS, PriorityQueue::new);
+ private final SequencedSet<SlotRequest> requestsByArrival = new LinkedHashSet<>();
     private final Map<ResourceShare, Integer> waitingCounts = new ConcurrentHashMap<>();
     // Last in, first out: the most recently used thread has the warmest cache, and surplus threads time out.
     private final Deque<QueryThread> idleThreads = new ArrayDeque<>();
@@ -52,8 +61,8 @@ final class SlotPool {
     private int blockedCount;
 
     /** {@code threadFactory} starts a thread for a request that has a slot. */
-    SlotPool(int slotCount, boolean isSharedByRole, SlotThrottle throttle, Consumer<SlotRequest> threadFactory) {
-        this.isSharedByRole = isSharedByRole;
+    SlotPool(int slotCount, boolean isBackground, SlotThrottle throttle, Consumer<SlotRequest> threadFactory) {
+        this.isBackground = isBackground;
         this.slotCount = slotCount;
         this.threadFactory = threadFactory;
         freeSlotCount = slotCount;
@@ -70,13 +79,33 @@ final class SlotPool {
         return waitingCount;
     }
 
-    ResourceShare getShare(QueryTask task) {
-        return isSharedByRole ? task.getCpuShare() : ResourceShare.SYSTEM;
+    boolean isBackground() {
+        return isBackground;
     }
 
-    /** Returns whether the task's role has enough waiting requests to use every slot that it can get. */
+    ResourceShare getShare(QueryTask task) {
+        return isBackground ? task.priority.getCpuShare() : ResourceShare.SYSTEM;
+    }
+
+    /** Returns whether the task's role has enough waiting requests to use every slot that it can get, and the task does not precede them. */
     boolean hasBacklog(QueryTask task) {
-        return waitingCounts.getOrDefault(getShare(task), 0) * waitingCounts.size() >= 2 * slotCount;
+        ResourceShare share = getShare(task);
+        SlotRequest first = firstRequest;
+        return waitingCounts.getOrDefault(share, 0) * waitingCounts.size() >= 2 * slotCount
+                && !(first != null && first.share.equals(share) && task.priority.getRank() < first.rank);
+    }
+
+    /** Lends a slot to the request that has waited longest, if more urgent ones starve it. For the thread that adjusts the pools. */
+    void grantOverdueRequest() {
+        SlotRequest request;
+        synchronized (this) {
+            request = requestsByArrival.isEmpty() ? null : requestsByArrival.getFirst();
+            if (request == null || System.nanoTime() - request.createdNanos < MAX_WAIT_NANOS) {
+                return;
+            }
+            request.isOverdue = takeExtraSlot(request);
+        }
+        grantSlot(request);
     }
 
     /** For the thread that adjusts the pools. */
@@ -132,10 +161,7 @@ final class SlotPool {
             long startNanos = System.nanoTime();
             while (thread.takeGrant() == null
                     && !(System.nanoTime() - startNanos >= timeoutNanos && takeExtraSlot(request))) {
-                LockSupport.parkNanos(this, timeoutNanos);
-            }
-        }
-        thread.startTimeSlice();
+                LockSupport.parkNanos(this, timeoutNanos); } } thread.startTimeSlice(request);
     }
 
     private synchronized boolean takeExtraSlot(SlotRequest request) {
@@ -153,31 +179,52 @@ final class SlotPool {
 
     /** Returns whether {@code thread} must give up its slot, because it was removed or a more urgent request waits. */
     boolean isSlotRequested(QueryTask task, QueryThread thread, long nowNanos) {
+        long sliceNanos = nowNanos - thread.sliceStartNanos;
+        if (thread.wasOverdue && sliceNanos < OVERDUE_SLICE_NANOS) {
+            return false;
+        }
         if (countFreeSlots(task) < 0) {
             return true;
         }
-        ResourceShare share = getShare(task);
-        if (isSharedByRole
-                && (thread.unchargedNanos >= ROLE_TIME_SLICE_NANOS || task.sharesReads())
-                && chargeCpuTime(share, thread)) {
-            return true;
-        }
+        return isBackground
+                ? isRequestedInBackground(task, thread, sliceNanos)
+                : isRequestedInForeground(task, sliceNanos, nowNanos);
+    }
+
+    private boolean isRequestedInForeground(QueryTask task, long sliceNanos, long nowNanos) {
         SlotRequest first = firstRequest;
-        if (first == null || first.task == task || !first.share.equals(share)) {
+        if (first == null || first.task == task) {
             return false;
         }
-        long delayNanos = task.getDelayNanos(this, nowNanos);
-        boolean mayPreempt = first.delayNanos < delayNanos
-                || nowNanos - thread.sliceStartNanos > TIME_SLICE_NANOS
-                || task.sharesReads();
-        return mayPreempt && first.deadlineNanos - nowNanos < delayNanos;
+        long delayNanos = task.priority.getForegroundDelayNanos();
+        return (first.rank - first.createdNanos < delayNanos || sliceNanos > TIME_SLICE_NANOS)
+                && first.rank - nowNanos < delayNanos;
+    }
+
+    private boolean isRequestedInBackground(QueryTask task, QueryThread thread, long sliceNanos) {
+        ResourceShare share = getShare(task);
+        boolean isOtherRolesTurn = thread.unchargedNanos >= CHARGE_INTERVAL_NANOS && chargeCpuTime(share, thread);
+        SlotRequest first = firstRequest;
+        if (first == null || first.task == task) {
+            return false;
+        }
+        TaskPriority waiting = first.task.priority;
+        boolean alternates = task.priority.sharesReads && waiting.sharesReads;
+        if (first.share.equals(share)) {
+            return alternates ? sliceNanos >= SHARED_SCAN_SLICE_NANOS : first.rank < task.priority.getRank();
+        }
+        return isOtherRolesTurn
+                && (sliceNanos >= TIME_SLICE_NANOS
+                        || alternates
+                        || first.task.hasFreshnessLimit()
+                        || waiting.getLevel() < task.priority.getLevel());
     }
 
     /** Charges the CPU time that {@code thread} has used, unless nothing waits. Returns whether it is now another role's turn. */
     boolean chargeCpuTime(ResourceShare share, QueryThread thread) {
         long cpuNanos = thread.unchargedNanos;
         thread.unchargedNanos = 0;
-        if (!isSharedByRole || waitingCount == 0) {
+        if (!isBackground || waitingCount == 0) {
             return false;
         }
         synchronized (this) {
@@ -261,10 +308,16 @@ final class SlotPool {
     }
 
     private int countFreeSlots(QueryTask task) {
-        return freeSlotCount + (task.isTiny() ? Math.min(TINY_TASK_SLOT_COUNT, maxSlotCount - slotCount) : 0);
+        return freeSlotCount + (task.isTiny() ? Math.clamp(maxSlotCount - slotCount, 0, TINY_TASK_SLOT_COUNT) : 0);
     }
 
     private void publishQueue(SlotRequest changedRequest, int addedCount) {
+        if (addedCount > 0) {
+            requestsByArrival.add(changedRequest);
+        } else {
+            requestsByArrival.remove(changedRequest);
+            changedRequest.grantedNanos = System.nanoTime();
+        }
         waitingCounts.merge(
                 changedRequest.share, addedCount, (count, _) -> count + addedCount == 0 ? null : count + addedCount);
         firstRequest = requests.peekFirst();

@@ -1,5 +1,7 @@
 package io.livemirror.execution.scheduler;
 
+import io.livemirror.execution.memory.QueryOwner;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -202,25 +204,76 @@ final class QuerySchedulerTest {
     }
 
     @Test
-    void scanGainsUrgencyWithAgeButStaysBehindDashboards() {
+    void scansOfOneRoleFinishOldestFirstAfterCheaperOnes() {
         try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
-            QueryTask scan = scheduler.createTask(false);
-            long startNanos = System.nanoTime();
-            CompletableFuture.runAsync(
-                            () -> {
-                                while (scan.getDelayNanos(startNanos)
-                                        <= Duration.ofMillis(500).toNanos()) {
-                                    scan.yieldSlot();
-                                }
-                            },
-                            scan::start)
-                    .join();
-            long youngDelayNanos = scan.getDelayNanos(startNanos);
-            assertThat(scan.getDelayNanos(startNanos + Duration.ofSeconds(16).toNanos()))
-                    .isEqualTo(youngDelayNanos - Duration.ofMillis(500).toNanos());
-            assertThat(scan.getDelayNanos(startNanos + Duration.ofHours(1).toNanos()))
-                    .isEqualTo(Duration.ofMillis(500).toNanos());
+            CompletableFuture<Void> mayStart = new CompletableFuture<>();
+            scheduler.createTask(false).startInBackground(mayStart::join);
+            List<Long> finishedStartTimes = new CopyOnWriteArrayList<>();
+            List<CompletableFuture<Void>> results = new ArrayList<>();
+            for (long startMicros : List.of(3L, 1L, 5L, 4L, 2L)) {
+                QueryTask task = createScan(scheduler, startMicros, Duration.ofSeconds(startMicros == 5 ? 1 : 10));
+                Runnable scan = () -> {
+                    task.runParallel(300, () -> _ -> spinBriefly());
+                    finishedStartTimes.add(startMicros);
+                };
+                results.add(CompletableFuture.runAsync(scan, task::start));
+            }
+            mayStart.complete(null);
+            results.forEach(CompletableFuture::join);
+            assertThat(finishedStartTimes).containsExactly(5L, 1L, 2L, 3L, 4L);
         }
+    }
+
+    @Test
+    void youngerScanProgressesBesideAnEndlessOneAndItsWaitIsRecorded() {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
+            QueryTask endless = createScan(scheduler, 1, Duration.ofHours(1));
+            var _ = CompletableFuture.runAsync(
+                    () -> endless.runParallel(Integer.MAX_VALUE, () -> _ -> spinBriefly()), endless::start);
+            createScan(scheduler, 2, Duration.ofHours(1))
+                    .start(() -> endless.cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "cancelled")));
+            while (scheduler.getHistory().listTasks().size() < 2) {
+                scheduler.background.grantOverdueRequest();
+                LockSupport.parkNanos(1_000_000);
+            }
+            assertThat(scheduler.getHistory().listTasks())
+                    .filteredOn(task -> task.queryStartMicros() == 2)
+                    .singleElement()
+                    .matches(task -> task.slotWaitNanos() >= Duration.ofMillis(500).toNanos() && !task.isCancelled());
+        }
+    }
+
+    private static QueryTask createScan(QueryScheduler scheduler, long startMicros, Duration expectedCost) {
+        QueryTask task =
+                scheduler.createTask(false, new QueryOwner(QueryOwner.SYSTEM.share(), 100, true, startMicros, 0));
+        task.setExpectedCost(expectedCost.toNanos());
+        return task;
+    }
+
+    /** Each slot yields a third of a core, because its thread spends the rest waking up. */
+    @Test
+    void throttleAddsSlotsUntilIdleCoresAreUsedAndThenRemovesThem() {
+        SlotThrottle throttle = new SlotThrottle(4, 1.5, 0);
+        int slotCount = 4;
+        for (int tick = 0; tick < 20; tick++) {
+            double usedCores = Math.min(3, slotCount / 3.0);
+            slotCount = computeSlotCount(throttle, slotCount, usedCores, 3 - usedCores);
+        }
+        assertThat(slotCount).isBetween(8, 9);
+        for (int tick = 0; tick < 20; tick++) {
+            slotCount = throttle.computeSlotCount(slotCount, false, 100, 3, 1);
+        }
+        assertThat(slotCount).isEqualTo(4);
+    }
+
+    @Test
+    void delaysThatOccurWithoutScansLeaveNoCoreIdle() {
+        ReplayHeadroom headroom = new ReplayHeadroom();
+        double fraction = 1;
+        for (int tick = 1; tick <= 100; tick++) {
+            fraction = headroom.updateFraction(1000L * tick, 100L * tick, tick > 95);
+        }
+        assertThat(fraction).isZero();
     }
 
     @Test
@@ -257,7 +310,7 @@ final class QuerySchedulerTest {
         List<Integer> slotCounts = new ArrayList<>();
 
         for (int tick = 0; tick < 32; tick++) {
-            double headroomFraction = headroom.updateFraction(1000L * tick, 20L * Math.max(0, tick - 29));
+            double headroomFraction = headroom.updateFraction(1000L * tick, 20L * Math.max(0, tick - 29), true);
             throttle.recordUsage(100L * slotCount);
             slotCount = throttle.computeSlotCount(slotCount, true, 100, freeCoreCount - slotCount, headroomFraction);
             slotCounts.add(slotCount);
