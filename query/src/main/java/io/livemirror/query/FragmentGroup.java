@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import java.util.function.LongSupplier;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,9 +102,9 @@ final class FragmentGroup {
 
     private void scheduleHedge(long typicalNanos) {
         hedgeQuorum = 0;
-        if (runningCount > 0 && (isLong || typicalNanos <= MAX_SHORT_NANOS)) {
+        if (runningCount > 0) {
             hedgeDelayNanos =
-                    Math.max(MIN_HEDGE_DELAY_NANOS, 2 * typicalNanos) + (isLong ? MIN_LONG_HEDGE_DELAY_NANOS : 0);
+                    Math.max(MIN_HEDGE_DELAY_NANOS, 2 * typicalNanos) + (isLong || typicalNanos > MAX_SHORT_NANOS ? MIN_LONG_HEDGE_DELAY_NANOS : 0);
             // A thread that already waits has no timeout yet.
             task.signalWaiters();
         }
@@ -135,11 +136,21 @@ final class FragmentGroup {
     /** Blocks the task's thread until there is progress. A fragment can be in the result several times. */
     List<RemoteFragment> waitForProgress() {
         task.waitUntil(() -> isReady || getNanosUntilHedge() <= 0, this::getNanosUntilHedge);
-        synchronized (this) {
-            List<RemoteFragment> fragments = progressedFragments;
-            progressedFragments = new ArrayList<>();
-            isReady = false;
-            return fragments;
-        }
+        return takeProgress();
+    }
+
+    /** Like {@link #waitForProgress}, for a thread that starts further fragments. It also returns after {@code timeoutNanos}. */
+    List<RemoteFragment> waitToDispatch(long timeoutNanos) {
+        long waitStartNanos = System.nanoTime();
+        LongSupplier remainingNanos = () -> timeoutNanos - (System.nanoTime() - waitStartNanos);
+        task.waitToDispatch(() -> isReady || remainingNanos.getAsLong() <= 0, remainingNanos);
+        return takeProgress();
+    }
+
+    private synchronized List<RemoteFragment> takeProgress() {
+        List<RemoteFragment> fragments = progressedFragments;
+        progressedFragments = new ArrayList<>();
+        isReady = false;
+        return fragments;
     }
 }

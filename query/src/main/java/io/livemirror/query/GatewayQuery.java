@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.snapshot.ReadTimestamps;
@@ -77,6 +78,7 @@ final class GatewayQuery {
     private volatile @Nullable QuerySnapshot refusedSnapshot;
 
     private volatile GatherExecution.@Nullable Query gatherQuery;
+ private volatile CostPrediction prediction = CostPrediction.NONE;
 
     /** Whether the plan is known to have no side effect, which a restart would have to undo. */
     private volatile boolean isRepeatable;
@@ -180,11 +182,11 @@ final class GatewayQuery {
                 admission.releasePermits();
                 if (isComplete && admission.hasEnteredCostClass()) {
                     services.costs.recordCost(request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
+ services.costs.recordShapeUsage(prediction, task.getCostNanos(), task.getHeldBytes());
                 } else if (admission.hasExceededExpectedCost()) {
                     services.costs.recordIncompleteRun(
                             request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
-                }
-                streamedSnapshot = null;
+ services.costs.recordShapeUsage(prediction, task.getCostNanos(), task.getHeldBytes()); } streamedSnapshot = null;
                 suspendedOrEnded.countDown();
             }
         };
@@ -376,15 +378,23 @@ final class GatewayQuery {
 
     /** Returns whether the query had to wait. */
     private boolean waitForAdmission() {
-        return admission.waitForCostClass(() -> services.costs.predictCostNanos(
+        return admission.waitForCostClass(() -> {
+            prediction = predictCost();
+            // A dashboard's first run says nothing about the next, which uses the cache.
+            task.setPredictedCost(prediction.isMeasured() && !task.hasFreshnessLimit() ? prediction.costNanos() : 0);
+            return prediction.costNanos();
+        });
+    }
+
+    private CostPrediction predictCost() {
+        Catalog catalog = request.catalog();
+        return services.costs.predictCost(
                 request.plan(),
                 request.isAggregateCacheEnabled(),
-                scan -> KeyLookups.isLookup(
-                                scan,
-                                request.catalog()
-                                        .listIndexedColumnIds(scan.table().id()))
+                scan -> KeyLookups.isLookup(scan, catalog.listIndexedColumnIds(scan.table().id()))
                         ? 0
-                        : request.estimatedRowCounts().applyAsLong(scan.table().id())));
+                        : request.estimatedRowCounts().applyAsLong(scan.table().id()),
+                Math.max(1, Math.min(catalog.nodes().size(), catalog.sources().size())));
     }
 
     private @Nullable PlanStatistics executePlan(@Nullable QuerySnapshot snapshot) {
@@ -418,7 +428,7 @@ final class GatewayQuery {
                     runtime,
                     request,
                     services.costs.getScannedRowCount(request.plan(), request.isAggregateCacheEnabled()),
-                    services.costs.isCheap(request.plan(), request.isAggregateCacheEnabled()),
+                    services.costs.isCheap(request.plan(), request.isAggregateCacheEnabled()), prediction.costNanos(),
                     readsAfterFirstRow(request.plan()),
                     new CopyOnWriteArrayList<>());
             gatherQuery = query;

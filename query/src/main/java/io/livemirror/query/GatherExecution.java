@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import java.util.function.Predicate;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -44,7 +45,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Beyond {@link QueryServiceOptions#maxHeldBytes}, rows are passed on and recorded as {@link DeliveredRows}.
  *
- * <p>A late fragment that is short or on a scan worker is <em>hedged</em>: other nodes run it too, and the first complete result is used.
+ * <p>The nodes pull a long scan from a {@link StripeQueue}, as many small fragments. The gateway's node then runs its own like remote ones.
+ *
+ * <p>A late fragment is <em>hedged</em>: other nodes run it too, and the first complete result is used.
  *
  * <p>Fragments with an exchange form a <em>stage</em>. Their rows are held until all complete, and any failure restarts all.
  */
@@ -61,6 +64,12 @@ final class GatherExecution {
 
     /** A fragment is small if its tables have at most this many rows per source, which cost less than its messages. */
     private static final int MAX_SMALL_ROW_COUNT = 4096;
+
+    /** A unit takes at least this much CPU time for each row of a stripe, which is 8 ms by default. */
+    private static final long MIN_UNIT_NANOS_PER_STRIPE_ROW = 8;
+
+    /** Four times what it costs to send a broadcast input and to build its hash table, which each unit does again. */
+    private static final long MIN_UNIT_NANOS_PER_REQUEST_BYTE = 50;
 
     private final Query query;
     private final QueryNode node;
@@ -84,8 +93,9 @@ final class GatherExecution {
     // The request cannot spill, so it counts against the node's memory and not against the query's limit.
     private final MemoryReservation requestMemory;
     private @Nullable FragmentRequest encodedRequest;
+ private @Nullable StripeQueue stripeQueue;
 
-    /** What a {@link GatherExecution} takes from its query. It {@code isCheap} if its last runs took under 2 ms. */
+    /** What a {@link GatherExecution} takes from its query. It {@code isCheap} if its last runs took under 2 ms. {@code predictedCostNanos} is for its busiest node. */
     record Query(
             QueryNode node,
             RemoteFragments remoteFragments,
@@ -95,7 +105,7 @@ final class GatherExecution {
             QueryRuntime runtime,
             QueryRequest request,
             long lastScannedRowCount,
-            boolean isCheap,
+            boolean isCheap, long predictedCostNanos,
             boolean readsAfterFirstRow,
             List<List<Split>> runningLocalSplits) {
         /** Returns whether other replicas could take over a local part that is running. Thread-safe. */
@@ -121,6 +131,9 @@ final class GatherExecution {
         boolean canRestart = true;
         boolean hasDeliveredRows;
         long receivedRowCount;
+ long cpuNanos;
+ boolean wasHedged;
+ StripeQueue.@Nullable Unit unit;
         /** Set if the held rows were passed on before the attempt, or its stage, had completed. A stage shares one. */
         @Nullable
         DeliveredRows deliveredRows;
@@ -215,13 +228,12 @@ final class GatherExecution {
             if (splits.isEmpty()) {
                 startLocalPart(splits);
             }
-            startSplits(splits);
-            if (!isStage && runtime.counters() == null && query.assigner.usesWorkers(mode)) {
-                remoteFragments.getHedgeBudget().recordFragments(1);
-                group.enableLongHedging(attempts.size());
-            } else if (isHedgeable()) {
-                remoteFragments.getHedgeBudget().recordFragments(attempts.size());
-                group.enableHedging(attempts.size() + localParts.size());
+            stripeQueue = createStripeQueue(splits);
+            if (stripeQueue == null) {
+                startSplits(splits);
+                enableHedging();
+            } else {
+                runUnits(stripeQueue);
             }
             while (!localParts.isEmpty() || !attempts.isEmpty()) {
                 runStartedParts();
@@ -231,6 +243,92 @@ final class GatherExecution {
             localParts.forEach(part -> part.pins.close());
         }
         sinks.finishSinks(context);
+    }
+
+    private void enableHedging() {
+        if (!isStage && runtime.counters() == null && query.assigner.usesWorkers(mode)) {
+            remoteFragments.getHedgeBudget().recordFragments(1);
+            group.enableLongHedging(attempts.size());
+        } else if (isHedgeable()) {
+            remoteFragments.getHedgeBudget().recordFragments(attempts.size());
+            group.enableHedging(attempts.size() + localParts.size());
+        }
+    }
+
+    /** Returns null if the fragment is too short to be divided, must keep its nodes, or runs at the pace of its consumer. */
+    private @Nullable StripeQueue createStripeQueue(List<Split> splits) {
+        if (!mode.isLong()
+                || isStage
+                || fragment.isResumable()
+                || fragment.findRowLimit() != Long.MAX_VALUE
+                || !query.assigner.hasSeveralReaders(splits)) {
+            return null;
+        }
+        long rowCount = countRows(fragment.plan());
+        double nodeNanos = (double) query.predictedCostNanos * rowCount / Math.max(rowCount, countRows(query.request.plan()));
+        long minUnitNanos = MIN_UNIT_NANOS_PER_STRIPE_ROW * query.request.stripeRowCount();
+        if (nodeNanos < 2 * minUnitNanos) {
+            return null;
+        }
+        Map<Integer, List<List<Split>>> pieces =
+                query.assigner.cutPieces(splits, mode, rowCount / snapshot.getSources().size());
+        return new StripeQueue(
+                pieces,
+                query.assigner,
+                (long) (nodeNanos * Math.max(2, pieces.size())),
+                Math.max(minUnitNanos, MIN_UNIT_NANOS_PER_REQUEST_BYTE * getRequest().content().limit()),
+                System.nanoTime());
+    }
+
+    private long countRows(PlanNode plan) {
+        return FragmentRunner.listScans(plan).stream()
+                .mapToLong(scan -> query.request.estimatedRowCounts().applyAsLong(scan.table().id()))
+                .sum();
+    }
+
+    /** Returns when no fragment runs on another task. Failover may leave local parts. */
+    private void runUnits(StripeQueue queue) {
+        while (true) {
+            startUnits(queue);
+            if (queue.isStalled(System.nanoTime())) {
+                // This waits for a replica, or reports why there is none.
+                startSplits(queue.takeRemainingSplits());
+            }
+            if (attempts.isEmpty() && queue.isEmpty()) {
+                return;
+            }
+            consumeProgress(group.waitToDispatch(hedgeLateUnits(queue)));
+        }
+    }
+
+    private void startUnits(StripeQueue queue) {
+        for (StripeQueue.Unit unit : queue.takeUnits(System.nanoTime())) {
+            startRemotePart(unit.nodeId(), unit.splits()).unit = unit;
+            remoteFragments.getHedgeBudget().recordFragments(1);
+            countFragment(unit.splits());
+            context.addCounter("Fragments pulled", 1);
+            if (unit.hasMoved()) {
+                context.addCounter("Fragments moved", 1);
+            }
+        }
+    }
+
+    /** Repeats the late units on nodes that have nothing left. Returns how long nothing is due unless a fragment ends. */
+    private long hedgeLateUnits(StripeQueue queue) {
+        long nowNanos = System.nanoTime();
+        long pollNanos = queue.getPollNanos(nowNanos);
+        long timeoutNanos = queue.isEmpty() ? Long.MAX_VALUE : pollNanos;
+        // The counters of an analyzed query would include both runs.
+        for (Attempt attempt : runtime.counters() == null ? List.copyOf(attempts.values()) : List.<Attempt>of()) {
+            if (attempt.unit != null && !attempt.wasHedged) {
+                long delayNanos = queue.getNanosUntilLate(attempt.unit, nowNanos);
+                if (delayNanos <= 0) {
+                    startHedges(attempt, queue::isIdle);
+                }
+                timeoutNanos = Math.min(timeoutNanos, delayNanos > 0 ? delayNanos : pollNanos);
+            }
+        }
+        return timeoutNanos;
     }
 
     /** Runs one local part and receives the remote ones. Failover may leave further parts. */
@@ -356,12 +454,11 @@ final class GatherExecution {
     }
 
     private boolean isHedgeable() {
-        return !mode.isLong()
-                && !isStage
+        return !isStage
                 && runtime.counters() == null
                 && (isSmall
-                        || runtime.task().hasFreshnessLimit()
-                        || (isCached() && attempts.size() + localParts.size() > 1));
+                        || (runtime.task().hasFreshnessLimit() && !mode.isLong())
+                        || (!fragment.isResumable() && attempts.size() + localParts.size() > 1));
     }
 
     private boolean isCached() {
@@ -408,17 +505,16 @@ final class GatherExecution {
         return attempt;
     }
 
-    private void startHedges() {
-        List<Attempt> lateAttempts = List.copyOf(attempts.values());
-        for (Attempt late : lateAttempts) {
-            Map<Integer, List<Split>> splitsByNode =
-                    query.assigner.findAlternatives(late.splits, late.remote.getNodeId(), mode);
-            if (!late.hasDeliveredRows
-                    && !splitsByNode.isEmpty()
-                    && remoteFragments.getHedgeBudget().tryStartHedge()) {
-                splitsByNode.forEach((nodeId, splits) -> late.hedges.add(startRemotePart(nodeId, splits)));
-                late.hedges.forEach(hedge -> hedge.hedged = late);
-            }
+    private void startHedges(Attempt late, Predicate<Integer> isAvailable) {
+        Map<Integer, List<Split>> splitsByNode =
+                query.assigner.findAlternatives(late.splits, late.remote.getNodeId(), mode);
+        if (!late.hasDeliveredRows
+                && !splitsByNode.isEmpty()
+                && splitsByNode.keySet().stream().allMatch(isAvailable)
+                && remoteFragments.getHedgeBudget().tryStartHedge()) {
+            late.wasHedged = true;
+            splitsByNode.forEach((nodeId, splits) -> late.hedges.add(startRemotePart(nodeId, splits)));
+            late.hedges.forEach(hedge -> hedge.hedged = late);
         }
     }
 
@@ -436,6 +532,9 @@ final class GatherExecution {
         if (attempts.remove(attempt.remote) != null) {
             attempt.windowMemory.close();
             remoteFragments.closeFragment(attempt.remote);
+            if (stripeQueue != null && attempt.unit != null) {
+                stripeQueue.recordEnd(attempt.unit);
+            }
         }
     }
 
@@ -454,6 +553,7 @@ final class GatherExecution {
         } else if (late.hedges.stream().noneMatch(other -> attempts.containsKey(other.remote))) {
             discardAttempt(late);
             remoteFragments.recordSilence(late.remote.getNodeId());
+ remoteFragments.getSlowNodes().recordLoss(late.remote.getNodeId());
             late.hedges.forEach(this::deliverHeldRows);
         }
     }
@@ -552,15 +652,28 @@ final class GatherExecution {
 
     private void receiveResults() {
         while (!attempts.isEmpty()) {
-            for (RemoteFragment remote : group.waitForProgress()) {
-                Attempt attempt = attempts.get(remote);
-                if (attempt != null) {
-                    consumeProgress(attempt);
-                }
-            }
+            consumeProgress(group.waitForProgress());
             if (group.takeHedgeSignal()) {
-                startHedges();
+                List.copyOf(attempts.values()).forEach(late -> startHedges(late, _ -> true));
             }
+        }
+    }
+
+    private void consumeProgress(List<RemoteFragment> progressedFragments) {
+        for (RemoteFragment remote : progressedFragments) {
+            Attempt attempt = attempts.get(remote);
+            if (attempt != null) {
+                consumeProgress(attempt);
+            }
+        }
+    }
+
+    /** The node gets its next unit before the gateway processes the rows of this one. */
+    private void recordCompletion(Attempt attempt) {
+        remoteFragments.getSlowNodes().recordCompletion(attempt.remote.getNodeId());
+        if (stripeQueue != null && attempt.unit != null) {
+            stripeQueue.recordCompletion(attempt.unit, attempt.cpuNanos, attempt.receivedRowCount, System.nanoTime());
+            startUnits(stripeQueue);
         }
     }
 
@@ -583,7 +696,10 @@ final class GatherExecution {
         if (failure != null || progress.isComplete()) {
             endAttempt(attempt);
         }
-        if (attempt.hedged != null) {
+        if (progress.isComplete()) {
+ recordCompletion(attempt);
+}
+if (attempt.hedged != null) {
             advanceHedge(attempt, attempt.hedged, failure != null);
         } else if (failure != null) {
             cancelHedges(attempt);
@@ -604,7 +720,8 @@ final class GatherExecution {
             return;
         }
         if (tag == MessageType.COST_TAG) {
-            runtime.task().recordRemoteCost(content.getLong());
+            attempt.cpuNanos = content.getLong();
+ runtime.task().recordRemoteCost(attempt.remote.getNodeId(), attempt.cpuNanos);
             runtime.task().recordScannedRows(content.hasRemaining() ? content.getLong() : 0);
             return;
         }

@@ -78,6 +78,9 @@ enum MessageType implements WireConstant {
 
     static final int OWNER_FLAG = 2;
 
+    /** The other six bits, which release 0.6.0 ignores, are the bit length of the query's expected CPU time on a node, in milliseconds. */
+    static final int COST_SHIFT = 2;
+
     static final byte RUNNING_STATE = 0;
     static final byte COMPLETE_STATE = 1;
 

@@ -27,7 +27,9 @@ final class QueryCosts {
 
     private final AtomicReferenceArray<@Nullable ScanSize> scanSizes = new AtomicReferenceArray<>(SLOT_COUNT);
 
-    private record ScanSize(int planHash, long rowCount) {}
+    private final PlanShapes shapes = new PlanShapes();
+
+private record ScanSize(int planHash, long rowCount) {}
 
     /**
      * @param isRepeatable whether a run has no effect on its session; null until that is needed
@@ -46,19 +48,39 @@ final class QueryCosts {
     }
 
     /**
-     * Returns the lower of the last two costs, because one run may have missed a cache, or else a guess from the row counts. A
+     * Returns the lower of the last two costs, because one run may have missed a cache, or else a guess from the row counts and the plan's shape. A
      * plan that reads few rows keeps its lowest cost. Its slow runs are due to a cold or busy node, and would put it in a queue
      * of scans, where it could not correct the prediction.
      */
-    long predictCostNanos(PlanNode plan, boolean usesCache, ToLongFunction<PlanNode.TableScan> estimatedRowCounts) {
+    CostPrediction predictCost(
+            PlanNode plan, boolean usesCache, ToLongFunction<PlanNode.TableScan> estimatedRowCounts, int nodeCount) {
         Entry entry = findEntry(hashPlan(plan, usesCache));
         long rowCount = countScannedRows(plan, estimatedRowCounts);
-        if (entry == null) {
-            return rowCount * ESTIMATED_NANOS_PER_ROW;
+        long nodeRowCount = Math.ceilDiv(rowCount, nodeCount);
+        if (entry != null) {
+            long costNanos = rowCount <= MAX_SMALL_ROW_COUNT && entry.lowestNanos != NO_COMPLETE_RUN
+                    ? entry.lowestNanos
+                    : Math.min(entry.lastNanos, entry.previousNanos);
+            return new CostPrediction(costNanos, 0, nodeRowCount, null, true);
         }
-        return rowCount <= MAX_SMALL_ROW_COUNT && entry.lowestNanos != NO_COMPLETE_RUN
-                ? entry.lowestNanos
-                : Math.min(entry.lastNanos, entry.previousNanos);
+        // The cost of a small plan is mostly fixed, and is higher on a cold node.
+        Integer shapeHash = rowCount <= MAX_SMALL_ROW_COUNT ? null : PlanShapes.hashShape(plan);
+        PlanShapes.Usage usage = shapeHash == null ? null : shapes.findUsage(shapeHash);
+        return usage == null
+                ? new CostPrediction(nodeRowCount * ESTIMATED_NANOS_PER_ROW, 0, nodeRowCount, shapeHash, false)
+                : new CostPrediction(
+                        (long) (nodeRowCount * usage.nanosPerRow()),
+                        (long) usage.heldBytes(),
+                        nodeRowCount,
+                        shapeHash,
+                        true);
+    }
+
+    /** Corrects the predictions for other plans of the same shape. */
+    void recordShapeUsage(CostPrediction prediction, long costNanos, long heldBytes) {
+        if (prediction.shapeHash() != null) {
+            shapes.recordUsage(prediction.shapeHash(), (double) costNanos / prediction.rowCount(), heldBytes);
+        }
     }
 
     private static long countScannedRows(PlanNode plan, ToLongFunction<PlanNode.TableScan> estimatedRowCounts) {

@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import java.util.concurrent.TimeUnit;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.scheduler.QueryTask;
@@ -92,11 +93,12 @@ final class RemoteFragment {
     }
 
     void sendStart(FragmentAssignment assignment, boolean sendsOwner) {
-        UUID cacheKey = request.cachingNodeIds().contains(nodeId) ? request.cacheKey() : null;
+        long costMillis = TimeUnit.NANOSECONDS.toMillis(group.getTask().getExpectedFragmentCostNanos());
+UUID cacheKey = request.cachingNodeIds().contains(nodeId) ? request.cacheKey() : null;
         ByteBuffer header = (cacheKey == null ? MessageType.START : MessageType.START_CACHED)
                 .createMessage(id, 2 + Integer.BYTES + QueryOwner.ENCODED_BYTES)
                 .put((byte) (group.getTask().hasSmallInput() ? 1 : 0))
-                .put((byte) ((group.getTask().hasFreshnessLimit() ? MessageType.FRESHNESS_LIMIT_FLAG : 0)
+                .put((byte) ((group.getTask().hasFreshnessLimit() ? MessageType.FRESHNESS_LIMIT_FLAG : 0) | (Long.SIZE - Long.numberOfLeadingZeros(costMillis)) << MessageType.COST_SHIFT
                         | (sendsOwner ? MessageType.OWNER_FLAG : 0)))
                 .putInt(request.content().limit());
         if (sendsOwner) {

@@ -22,7 +22,8 @@ final class RemoteFragments {
     private final QueryNode node;
 
     private final HedgeBudget hedgeBudget = new HedgeBudget();
-    private final Set<Integer> silentNodeIds = ConcurrentHashMap.newKeySet();
+    private final SlowNodes slowNodes = new SlowNodes();
+private final Set<Integer> silentNodeIds = ConcurrentHashMap.newKeySet();
     private final List<RemoteFragment> warmUpFragments = new ArrayList<>();
     // A random start keeps a restarted gateway from reusing an id that a worker still knows.
     private final AtomicLong nextFragmentId =
@@ -43,7 +44,11 @@ final class RemoteFragments {
         return hedgeBudget;
     }
 
-    /** Makes queries avoid a node that has not answered in time, until it answers anything. */
+    SlowNodes getSlowNodes() {
+ return slowNodes;
+}
+
+/** Makes queries avoid a node that has not answered in time, until it answers anything. */
     void recordSilence(int nodeId) {
         if (nodeId != node.getId() && silentNodeIds.add(nodeId)) {
             probeNode(nodeId);
@@ -99,7 +104,7 @@ final class RemoteFragments {
             case RESULT -> fragment.onResult(message);
             case CHUNK_REQUEST -> fragment.sendChunk((int) message.getLong());
             case RELEASE_REQUEST -> fragment.getTask().requestRelease(message.getLong() != 0);
-            case COST_REPORT -> fragment.getTask().recordCostReport(message.getLong(), message.getLong());
+            case COST_REPORT -> fragment.getTask().recordCostReport(senderNodeId, message.getLong(), message.getLong());
             default -> fragment.onFailure(FragmentFailure.readFrom(message));
         }
     }
@@ -118,6 +123,7 @@ final class RemoteFragments {
         long tick = tickCount.incrementAndGet();
         silentNodeIds.retainAll(node.catalogs().getCatalog().nodes().keySet());
         silentNodeIds.forEach(this::probeNode);
+ slowNodes.onTick();
         closeEndedWarmUpFragments();
         Map<Integer, Integer> pollCounts = new HashMap<>();
         for (RemoteFragment fragment : fragments.values()) {

@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import java.util.stream.Collectors;
 import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.snapshot.ReadTimestamps;
@@ -72,15 +73,61 @@ final class ReplicaChooser {
     /** Groups {@code sources} by node, preferring {@code coverNodeIds}. */
     Map<Integer, List<SourceDefinition>> assignSmallFragment(
             List<SourceDefinition> sources, Set<Integer> coverNodeIds) {
-        return assignSources(sources, coverNodeIds, false);
+        Set<Integer> nodeIds = coverNodeIds;
+        if (coverNodeIds.stream().anyMatch(this::isSlow)) {
+            nodeIds = selectFastNodes(sources.stream()
+                    .map(source -> source.placement().servingNodeIds())
+                    .flatMap(ids -> ids.stream().filter(id -> coverNodeIds.contains(id) || ids.stream().anyMatch(this::isSlow))));
+        }
+        return assignSources(sources, nodeIds, false);
+    }
+
+    private Set<Integer> selectFastNodes(Stream<Integer> nodeIds) {
+        return nodeIds.filter(nodeId -> !isSlow(nodeId)).collect(Collectors.toSet());
+    }
+
+    boolean isSlow(int nodeId) {
+        return remoteFragments.getSlowNodes().isSlow(nodeId);
+    }
+
+    /** Groups {@code sources} by the replicas that have their columns cached, even if those have yet to apply the snapshot. */
+    Map<Integer, List<SourceDefinition>> assignToUsualReplicas(List<SourceDefinition> sources) {
+        Map<Integer, List<SourceDefinition>> sourcesByNode = new TreeMap<>();
+        assignSources(sources, Set.of(), false).forEach((nodeId, assigned) -> {
+            WatermarkView view = watermarks.getView();
+            for (SourceDefinition source : assigned) {
+                int ownerId = nodeId;
+                for (SourceWatermark.Replica replica : listReplicas(source, view)) {
+                    if ((isAboutToApply(replica) || canRead(source, replica.nodeId(), true))
+                            && isPreferred(source, replica.nodeId(), ownerId, Set.of(), view)) {
+                        ownerId = replica.nodeId();
+                    }
+                }
+                sourcesByNode.computeIfAbsent(ownerId, _ -> new ArrayList<>()).add(source);
+            }
+        });
+        return sourcesByNode;
+    }
+
+    List<Integer> listReplicaNodeIds(SourceDefinition source) {
+        return listReplicas(source, watermarks.getView()).stream()
+                .map(SourceWatermark.Replica::nodeId)
+                .toList();
+    }
+
+    /** Returns whether {@code nodeId} has applied the snapshot, answers, and has not failed this query. */
+    boolean canRead(SourceDefinition source, int nodeId, boolean mayBeWarming) {
+        WatermarkView view = watermarks.getView();
+        return listAlternatives(source, NO_NODE, view).anyMatch(id -> id == nodeId)
+                && (mayBeWarming || !isWarming(source, nodeId, view));
     }
 
     /**
-     * Groups {@code sources} by node. If a node is unusable or busy, the others that take over its sources pass some of their
+     * Groups {@code sources} by node. If a node is unusable, slow or busy, the others that take over its sources pass some of their
      * own on, so that none gets all of its work.
      */
     Map<Integer, List<SourceDefinition>> assignScan(List<SourceDefinition> sources, boolean isCached) {
-        Map<Integer, List<SourceDefinition>> sourcesByNode = assignSources(sources, Set.of(), isCached);
+        Map<Integer, List<SourceDefinition>> sourcesByNode = assignSources(sources, isCached ? Set.of() : selectFastNodes(sources.stream().flatMap(source -> source.placement().servingNodeIds().stream())), isCached);
         WatermarkView view = watermarks.getView();
         boolean isUneven = sourcesByNode.entrySet().stream()
                 .anyMatch(entry -> getSlowdown(entry.getKey(), view) > 1
@@ -116,7 +163,7 @@ final class ReplicaChooser {
      */
     List<Integer> findIdleReplicas(SourceDefinition source, Set<Integer> busyNodeIds, long startNanos) {
         IntPredicate isIdle =
-                nodeId -> !busyNodeIds.contains(nodeId) && !isWarming(source, nodeId, watermarks.getView());
+                nodeId -> !busyNodeIds.contains(nodeId) && !isSlow(nodeId) && !isWarming(source, nodeId, watermarks.getView());
         WatermarkView view = watermarks.getView();
         while (System.nanoTime() - startNanos < USUAL_REPLICA_TIMEOUT_NANOS
                 && listReplicas(source, view).stream()
@@ -163,7 +210,7 @@ final class ReplicaChooser {
             int duration = entry.getValue().size() * getSlowdown(entry.getKey(), view);
             for (SourceDefinition source : entry.getValue()) {
                 int targetId = listAlternatives(source, entry.getKey(), view)
-                        .filter(nodeId -> !isWarming(source, nodeId, view)
+                        .filter(nodeId -> !isWarming(source, nodeId, view) && !isSlow(nodeId)
                                 && (sourcesByNode
                                                                 .getOrDefault(nodeId, List.of())
                                                                 .size()

@@ -44,6 +44,12 @@ final class Split {
         return new Split(source, subset, newReplicaNodeId, deliveredRowCount);
     }
 
+    /** Returns a split with the stripes of this one and of {@code other}, which differs from it only in its slots. */
+    Split addStripes(Split other) {
+        long slotMask = stripes.slotMask() | other.stripes.slotMask();
+        return createCopy(new Stripes(stripes.rowIdCount(), slotMask, stripes.tableId()), replicaNodeId);
+    }
+
     FragmentAssignment.Source describeSource() {
         return new FragmentAssignment.Source(source.id(), source.name(), deliveredRowCount, stripes, replicaNodeId);
     }

@@ -1,5 +1,8 @@
 package io.livemirror.query;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.Arrays;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.execution.scan.Stripes;
 import java.util.ArrayList;
@@ -19,7 +22,7 @@ import java.util.function.Predicate;
  * Divides one query's splits among the scan workers or the replicas, and remembers the workers that failed it. Each list of splits
  * has at most one per source. Thread-safe.
  */
-final class SplitAssigner {
+final class SplitAssigner implements StripeQueue.Readers {
     /** A worker that has lost this many replicas may be the one that is cut off. */
     private static final int MAX_LOST_REPLICA_COUNT = 2;
 
@@ -53,19 +56,90 @@ final class SplitAssigner {
 
     /** Groups the stripes of {@code splits} by nodes other than {@code lateNodeId}, or returns nothing if there are none. */
     Map<Integer, List<Split>> findAlternatives(List<Split> splits, int lateNodeId, ScanMode mode) {
-        if (!splits.getFirst().isOnScanWorker()) {
-            return divideSplits(
-                    splits,
-                    replicas.findAlternatives(Split.listSources(splits), lateNodeId),
-                    ScanMode.SHORT,
-                    List.of());
-        }
         List<Integer> workerIds = listWorkerIds(mode, id -> id == lateNodeId || failedWorkerIds.contains(id));
+        if (!splits.getFirst().isOnScanWorker() || workerIds.isEmpty()) { return divideSplits( splits, replicas.findAlternatives(Split.listSources(splits), lateNodeId),
+                    ScanMode.SHORT,
+                    List.of()); }
         Map<Integer, List<SourceDefinition>> sourcesByReplica = new TreeMap<>();
         splits.forEach(split -> sourcesByReplica
                 .computeIfAbsent(split.replicaNodeId, _ -> new ArrayList<>())
                 .add(split.source));
-        return workerIds.isEmpty() ? Map.of() : divideSplits(splits, sourcesByReplica, mode, workerIds);
+        return divideSplits(splits, sourcesByReplica, mode, workerIds);
+    }
+
+    /** Returns whether some of {@code splits} can be read on more than one node. */
+    boolean hasSeveralReaders(List<Split> splits) {
+        return splits.stream().anyMatch(split -> listCandidates(split).size() > 1);
+    }
+
+    /** Cuts {@code splits} into the pieces of a {@link StripeQueue}. The scan workers own them, or else the usual replicas. */
+    Map<Integer, List<List<Split>>> cutPieces(List<Split> splits, ScanMode mode, long rowsPerSource) {
+        List<Integer> workerIds = listWorkerIds(mode, failedWorkerIds::contains);
+        List<SourceDefinition> sources = Split.listSources(splits);
+        Map<Integer, List<Split>> splitsByOwnerId = workerIds.isEmpty()
+                ? divideSplits(splits, replicas.assignToUsualReplicas(sources), ScanMode.SHORT, workerIds)
+                : divideSplits(splits, replicas.assignScan(sources, true), mode, workerIds);
+        long readerCount = splits.stream()
+                .flatMap(split -> listCandidates(split).stream())
+                .distinct()
+                .count();
+        long splitCount = splitsByOwnerId.values().stream().mapToLong(List::size).sum();
+        // Each piece of a probe table repeats the builds, so there are only enough to use all nodes.
+        long targetCount = switch (mode.stripedTableId()) {
+            case Stripes.ALL_TABLES -> Math.ceilDiv(StripeQueue.PIECES_PER_NODE * readerCount, splitCount);
+            case StripeAnalysis.NO_TABLE -> 1;
+            default -> Math.ceilDiv(workerIds.isEmpty() ? readerCount : 1, splitCount);
+        };
+        long stripeCount = Math.clamp(rowsPerSource / getStripeRowCount(), 1, Stripes.SLOT_COUNT);
+        int pieceCount = (int) Long.highestOneBit(Math.min(2 * targetCount - 1, stripeCount));
+        // Row groups at the ends of a run of stripes are opened for two pieces.
+        int runLength = (int) Long.highestOneBit(Math.max(1, stripeCount / pieceCount / 2));
+        Map<Integer, List<List<Split>>> piecesByOwnerId = new TreeMap<>();
+        splitsByOwnerId.forEach((ownerId, owned) -> piecesByOwnerId.put(
+                ownerId,
+                owned.stream()
+                        .map(split -> cutSplit(split, pieceCount, runLength, mode))
+                        .toList()));
+        return piecesByOwnerId;
+    }
+
+    /** Deals runs of slots to the pieces in turn, because the gateway does not know which row ids a source has. */
+    private List<Split> cutSplit(Split split, int pieceCount, int runLength, ScanMode mode) {
+        if (pieceCount == 1) {
+            return List.of(split);
+        }
+        long[] slotMasks = new long[pieceCount];
+        for (int slot = 0; slot < Stripes.SLOT_COUNT; slot++) {
+            slotMasks[slot / runLength % pieceCount] |= split.stripes.slotMask() & (1L << slot);
+        }
+        return Arrays.stream(slotMasks)
+                .filter(mask -> mask != 0)
+                .mapToObj(mask -> split.createCopy(
+                        new Stripes(getStripeRowCount(), mask, mode.stripedTableId()), split.replicaNodeId))
+                .toList();
+    }
+
+    @Override
+    public List<Integer> listCandidates(Split split) {
+        return Stream.concat(
+                        replicas.listReplicaNodeIds(split.source).stream(),
+                        workers.listWorkerIds(failedWorkerIds::contains).stream())
+                .toList();
+    }
+
+    @Override
+    public @Nullable Split adaptSplit(Split split, int nodeId, boolean isOwner) {
+        if (workers.listWorkerIds(failedWorkerIds::contains).contains(nodeId)) {
+            return split.isOnScanWorker() && replicas.canRead(split.source, split.replicaNodeId, true) ? split : null;
+        }
+        return replicas.canRead(split.source, nodeId, isOwner)
+                ? split.createCopy(split.stripes, FragmentAssignment.OWN_REPLICA)
+                : null;
+    }
+
+    @Override
+    public boolean isSlow(int nodeId) {
+        return replicas.isSlow(nodeId);
     }
 
     /** Records that {@code nodeId} did not finish {@code splits}, or throws if trying again is pointless. */

@@ -1,5 +1,7 @@
 package io.livemirror.execution.scheduler;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.livemirror.core.time.Clock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -69,7 +71,8 @@ public final class QueryTask implements MemoryHolder {
     private final MemoryPool spillPool;
     private final AtomicLong runNanos = new AtomicLong();
     private final AtomicLong remoteCostNanos = new AtomicLong();
-    private final AtomicLong remoteHeldBytes = new AtomicLong();
+    private final Map<Integer, Long> completedNanosByNodeId = new ConcurrentHashMap<>();
+private final AtomicLong remoteHeldBytes = new AtomicLong();
     private final AtomicLong remoteCpuNanos = new AtomicLong();
     private final AtomicBoolean hasCostReport = new AtomicBoolean();
     private final AtomicLong scannedRowCount = new AtomicLong();
@@ -81,6 +84,7 @@ public final class QueryTask implements MemoryHolder {
     // Only the task's first thread uses this list, before any other exists.
     private final List<ParallelLoop> serialLoops = new ArrayList<>();
     private volatile boolean hasClient;
+ private volatile long predictedCostNanos;
     private volatile boolean isParallel;
     private volatile int gatewayNodeId = TaskTimes.GATEWAY_TASK;
     private volatile boolean isStreaming;
@@ -450,7 +454,7 @@ public final class QueryTask implements MemoryHolder {
                 : Math.clamp(passedBytes / STREAM_BUFFER_DIVISOR, MIN_STREAM_BUFFER_BYTES, maxBytes);
     }
 
-    /** Returns the CPU time of the task's threads, or that of its longest remote fragment if that is more. Thread-safe. */
+    /** Returns the CPU time of the task's threads, or that of its fragments on the busiest node if that is more. Thread-safe. */
     public long getCostNanos() {
         return Math.max(runNanos.get(), remoteCostNanos.get());
     }
@@ -473,9 +477,9 @@ public final class QueryTask implements MemoryHolder {
     }
 
     /** Takes the CPU time and the memory of a remote fragment that still runs. Thread-safe. */
-    public void recordCostReport(long costNanos, long heldBytes) {
+    public void recordCostReport(int nodeId, long costNanos, long heldBytes) {
         remoteHeldBytes.accumulateAndGet(heldBytes, Math::max);
-        remoteCostNanos.accumulateAndGet(costNanos, Math::max);
+        remoteCostNanos.accumulateAndGet(completedNanosByNodeId.getOrDefault(nodeId, 0L) + costNanos, Math::max);
         hasCostReport.set(true);
     }
 
@@ -484,8 +488,18 @@ public final class QueryTask implements MemoryHolder {
         return hasCostReport.getAndSet(false);
     }
 
-    public void recordRemoteCost(long costNanos) {
-        remoteCostNanos.accumulateAndGet(costNanos, Math::max);
+    /** Sets the CPU time that the query is expected to take on its busiest node. */
+    public void setPredictedCost(long costNanos) {
+        predictedCostNanos = costNanos;
+    }
+
+    /** Returns what the query's next fragment passes to {@link #setExpectedCost}. */
+    public long getExpectedFragmentCostNanos() {
+        return priority.hasSmallInput ? 0 : Math.max(predictedCostNanos, remoteCostNanos.get());
+    }
+
+    public void recordRemoteCost(int nodeId, long costNanos) {
+        remoteCostNanos.accumulateAndGet(completedNanosByNodeId.merge(nodeId, costNanos, Long::sum), Math::max);
         remoteCpuNanos.addAndGet(costNanos);
     }
 
