@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param isMeasured false if {@code costNanos} follows from {@code rowCount} alone
  */
 record CostPrediction(
-        long costNanos, long heldBytes, long rowCount, @Nullable Integer shapeHash, boolean isMeasured) {
+        long costNanos,
+        long heldBytes,
+        long rowCount,
+        @Nullable Integer shapeHash,
+        boolean isMeasured) {
     static final CostPrediction NONE = new CostPrediction(0, 0, 0, null, false);
 }

@@ -1,10 +1,10 @@
 package io.livemirror.query;
 
-import java.util.function.LongSupplier;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * The remote fragments of one {@link GatherExecution} that have progress for its thread. A group of small fragments
@@ -103,8 +103,8 @@ final class FragmentGroup {
     private void scheduleHedge(long typicalNanos) {
         hedgeQuorum = 0;
         if (runningCount > 0) {
-            hedgeDelayNanos =
-                    Math.max(MIN_HEDGE_DELAY_NANOS, 2 * typicalNanos) + (isLong || typicalNanos > MAX_SHORT_NANOS ? MIN_LONG_HEDGE_DELAY_NANOS : 0);
+            hedgeDelayNanos = Math.max(MIN_HEDGE_DELAY_NANOS, 2 * typicalNanos)
+                    + (isLong || typicalNanos > MAX_SHORT_NANOS ? MIN_LONG_HEDGE_DELAY_NANOS : 0);
             // A thread that already waits has no timeout yet.
             task.signalWaiters();
         }

@@ -72,8 +72,9 @@ final class FragmentWorker {
                         (flags & MessageType.FRESHNESS_LIMIT_FLAG) != 0,
                         (flags & MessageType.OWNER_FLAG) != 0 ? QueryOwner.readFrom(message) : QueryOwner.SYSTEM);
         task.setGatewayNodeId(gatewayNodeId);
- task.setExpectedCost(TimeUnit.MILLISECONDS.toNanos(1L << (Byte.toUnsignedInt(flags) >>> MessageType.COST_SHIFT) >>> 1));
-FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
+        task.setExpectedCost(
+                TimeUnit.MILLISECONDS.toNanos(1L << (Byte.toUnsignedInt(flags) >>> MessageType.COST_SHIFT) >>> 1));
+        FragmentKey key = new FragmentKey(gatewayNodeId, fragmentId);
         // Only the gateway knows whether the query has returned rows.
         task.setReleaseHandler(mayRestart -> MessageType.RELEASE_REQUEST.sendValues(
                 node.transport(), gatewayNodeId, fragmentId, mayRestart ? 1 : 0));

@@ -78,7 +78,7 @@ final class GatewayQuery {
     private volatile @Nullable QuerySnapshot refusedSnapshot;
 
     private volatile GatherExecution.@Nullable Query gatherQuery;
- private volatile CostPrediction prediction = CostPrediction.NONE;
+    private volatile CostPrediction prediction = CostPrediction.NONE;
 
     /** Whether the plan is known to have no side effect, which a restart would have to undo. */
     private volatile boolean isRepeatable;
@@ -182,11 +182,13 @@ final class GatewayQuery {
                 admission.releasePermits();
                 if (isComplete && admission.hasEnteredCostClass()) {
                     services.costs.recordCost(request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
- services.costs.recordShapeUsage(prediction, task.getCostNanos(), task.getHeldBytes());
+                    services.costs.recordShapeUsage(prediction, task.getCostNanos(), task.getHeldBytes());
                 } else if (admission.hasExceededExpectedCost()) {
                     services.costs.recordIncompleteRun(
                             request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
- services.costs.recordShapeUsage(prediction, task.getCostNanos(), task.getHeldBytes()); } streamedSnapshot = null;
+                    services.costs.recordShapeUsage(prediction, task.getCostNanos(), task.getHeldBytes());
+                }
+                streamedSnapshot = null;
                 suspendedOrEnded.countDown();
             }
         };
@@ -391,7 +393,8 @@ final class GatewayQuery {
         return services.costs.predictCost(
                 request.plan(),
                 request.isAggregateCacheEnabled(),
-                scan -> KeyLookups.isLookup(scan, catalog.listIndexedColumnIds(scan.table().id()))
+                scan -> KeyLookups.isLookup(
+                                scan, catalog.listIndexedColumnIds(scan.table().id()))
                         ? 0
                         : request.estimatedRowCounts().applyAsLong(scan.table().id()),
                 Math.max(1, Math.min(catalog.nodes().size(), catalog.sources().size())));
@@ -428,7 +431,8 @@ final class GatewayQuery {
                     runtime,
                     request,
                     services.costs.getScannedRowCount(request.plan(), request.isAggregateCacheEnabled()),
-                    services.costs.isCheap(request.plan(), request.isAggregateCacheEnabled()), prediction.costNanos(),
+                    services.costs.isCheap(request.plan(), request.isAggregateCacheEnabled()),
+                    prediction.costNanos(),
                     readsAfterFirstRow(request.plan()),
                     new CopyOnWriteArrayList<>());
             gatherQuery = query;

@@ -1,6 +1,5 @@
 package io.livemirror.query;
 
-import java.util.function.Predicate;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -27,12 +26,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +95,8 @@ final class GatherExecution {
     // The request cannot spill, so it counts against the node's memory and not against the query's limit.
     private final MemoryReservation requestMemory;
     private @Nullable FragmentRequest encodedRequest;
- private @Nullable StripeQueue stripeQueue;
+    private @Nullable StripeQueue stripeQueue;
+    private final Set<Integer> pullingNodeIds = new HashSet<>();
 
     /** What a {@link GatherExecution} takes from its query. It {@code isCheap} if its last runs took under 2 ms. {@code predictedCostNanos} is for its busiest node. */
     record Query(
@@ -105,7 +108,8 @@ final class GatherExecution {
             QueryRuntime runtime,
             QueryRequest request,
             long lastScannedRowCount,
-            boolean isCheap, long predictedCostNanos,
+            boolean isCheap,
+            long predictedCostNanos,
             boolean readsAfterFirstRow,
             List<List<Split>> runningLocalSplits) {
         /** Returns whether other replicas could take over a local part that is running. Thread-safe. */
@@ -131,9 +135,9 @@ final class GatherExecution {
         boolean canRestart = true;
         boolean hasDeliveredRows;
         long receivedRowCount;
- long cpuNanos;
- boolean wasHedged;
- StripeQueue.@Nullable Unit unit;
+        long cpuNanos;
+        boolean wasHedged;
+        StripeQueue.@Nullable Unit unit;
         /** Set if the held rows were passed on before the attempt, or its stage, had completed. A stage shares one. */
         @Nullable
         DeliveredRows deliveredRows;
@@ -265,24 +269,29 @@ final class GatherExecution {
             return null;
         }
         long rowCount = countRows(fragment.plan());
-        double nodeNanos = (double) query.predictedCostNanos * rowCount / Math.max(rowCount, countRows(query.request.plan()));
+        double nodeNanos =
+                (double) query.predictedCostNanos * rowCount / Math.max(rowCount, countRows(query.request.plan()));
         long minUnitNanos = MIN_UNIT_NANOS_PER_STRIPE_ROW * query.request.stripeRowCount();
         if (nodeNanos < 2 * minUnitNanos) {
             return null;
         }
-        Map<Integer, List<List<Split>>> pieces =
-                query.assigner.cutPieces(splits, mode, rowCount / snapshot.getSources().size());
+        Map<Integer, List<List<Split>>> pieces = query.assigner.cutPieces(
+                splits, mode, rowCount / snapshot.getSources().size());
         return new StripeQueue(
                 pieces,
                 query.assigner,
                 (long) (nodeNanos * Math.max(2, pieces.size())),
-                Math.max(minUnitNanos, MIN_UNIT_NANOS_PER_REQUEST_BYTE * getRequest().content().limit()),
+                Math.max(
+                        minUnitNanos,
+                        MIN_UNIT_NANOS_PER_REQUEST_BYTE * getRequest().content().limit()),
                 System.nanoTime());
     }
 
     private long countRows(PlanNode plan) {
         return FragmentRunner.listScans(plan).stream()
-                .mapToLong(scan -> query.request.estimatedRowCounts().applyAsLong(scan.table().id()))
+                .mapToLong(scan -> query.request
+                        .estimatedRowCounts()
+                        .applyAsLong(scan.table().id()))
                 .sum();
     }
 
@@ -305,7 +314,9 @@ final class GatherExecution {
         for (StripeQueue.Unit unit : queue.takeUnits(System.nanoTime())) {
             startRemotePart(unit.nodeId(), unit.splits()).unit = unit;
             remoteFragments.getHedgeBudget().recordFragments(1);
-            countFragment(unit.splits());
+            if (pullingNodeIds.add(unit.nodeId())) {
+                countFragment(unit.splits());
+            }
             context.addCounter("Fragments pulled", 1);
             if (unit.hasMoved()) {
                 context.addCounter("Fragments moved", 1);
@@ -553,7 +564,7 @@ final class GatherExecution {
         } else if (late.hedges.stream().noneMatch(other -> attempts.containsKey(other.remote))) {
             discardAttempt(late);
             remoteFragments.recordSilence(late.remote.getNodeId());
- remoteFragments.getSlowNodes().recordLoss(late.remote.getNodeId());
+            remoteFragments.getSlowNodes().recordLoss(late.remote.getNodeId());
             late.hedges.forEach(this::deliverHeldRows);
         }
     }
@@ -697,9 +708,9 @@ final class GatherExecution {
             endAttempt(attempt);
         }
         if (progress.isComplete()) {
- recordCompletion(attempt);
-}
-if (attempt.hedged != null) {
+            recordCompletion(attempt);
+        }
+        if (attempt.hedged != null) {
             advanceHedge(attempt, attempt.hedged, failure != null);
         } else if (failure != null) {
             cancelHedges(attempt);
@@ -721,7 +732,7 @@ if (attempt.hedged != null) {
         }
         if (tag == MessageType.COST_TAG) {
             attempt.cpuNanos = content.getLong();
- runtime.task().recordRemoteCost(attempt.remote.getNodeId(), attempt.cpuNanos);
+            runtime.task().recordRemoteCost(attempt.remote.getNodeId(), attempt.cpuNanos);
             runtime.task().recordScannedRows(content.hasRemaining() ? content.getLong() : 0);
             return;
         }

@@ -33,8 +33,8 @@ final class PlanShapes {
         return switch (node) {
             case PlanNode.TableScan scan ->
                 31 * scan.table().id() + scan.columnIds().hashCode();
-            case PlanNode.Gather gather when gather.sourceNames() != null ->
-                gather.sourceNames().size();
+            case PlanNode.Gather gather
+            when gather.sourceNames() != null -> gather.sourceNames().size();
             default -> node.getClass().hashCode();
         };
     }

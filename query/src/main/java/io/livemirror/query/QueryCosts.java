@@ -29,7 +29,7 @@ final class QueryCosts {
 
     private final PlanShapes shapes = new PlanShapes();
 
-private record ScanSize(int planHash, long rowCount) {}
+    private record ScanSize(int planHash, long rowCount) {}
 
     /**
      * @param isRepeatable whether a run has no effect on its session; null until that is needed

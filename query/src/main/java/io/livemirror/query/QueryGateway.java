@@ -1,10 +1,10 @@
 package io.livemirror.query;
 
-import io.livemirror.execution.scheduler.TaskTimes;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.memory.RoleMemories;
+import io.livemirror.execution.scheduler.TaskTimes;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;

@@ -1,6 +1,5 @@
 package io.livemirror.query;
 
-import io.livemirror.execution.scheduler.TaskTimes;
 import io.livemirror.catalog.GatewayCatalogs;
 import io.livemirror.cluster.snapshot.NamedSnapshotPins;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -21,6 +20,7 @@ import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scheduler.QueryScheduler;
 import io.livemirror.execution.scheduler.QueryTask;
+import io.livemirror.execution.scheduler.TaskTimes;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.MessageReceiver;
 import io.livemirror.protocol.transport.Transport;

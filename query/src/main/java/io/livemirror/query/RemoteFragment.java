@@ -1,6 +1,5 @@
 package io.livemirror.query;
 
-import java.util.concurrent.TimeUnit;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.scheduler.QueryTask;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway's end of a fragment on another node. Network threads queue its results for the query's thread. */
@@ -94,11 +94,12 @@ final class RemoteFragment {
 
     void sendStart(FragmentAssignment assignment, boolean sendsOwner) {
         long costMillis = TimeUnit.NANOSECONDS.toMillis(group.getTask().getExpectedFragmentCostNanos());
-UUID cacheKey = request.cachingNodeIds().contains(nodeId) ? request.cacheKey() : null;
+        UUID cacheKey = request.cachingNodeIds().contains(nodeId) ? request.cacheKey() : null;
         ByteBuffer header = (cacheKey == null ? MessageType.START : MessageType.START_CACHED)
                 .createMessage(id, 2 + Integer.BYTES + QueryOwner.ENCODED_BYTES)
                 .put((byte) (group.getTask().hasSmallInput() ? 1 : 0))
-                .put((byte) ((group.getTask().hasFreshnessLimit() ? MessageType.FRESHNESS_LIMIT_FLAG : 0) | (Long.SIZE - Long.numberOfLeadingZeros(costMillis)) << MessageType.COST_SHIFT
+                .put((byte) ((group.getTask().hasFreshnessLimit() ? MessageType.FRESHNESS_LIMIT_FLAG : 0)
+                        | (Long.SIZE - Long.numberOfLeadingZeros(costMillis)) << MessageType.COST_SHIFT
                         | (sendsOwner ? MessageType.OWNER_FLAG : 0)))
                 .putInt(request.content().limit());
         if (sendsOwner) {

@@ -23,7 +23,7 @@ final class RemoteFragments {
 
     private final HedgeBudget hedgeBudget = new HedgeBudget();
     private final SlowNodes slowNodes = new SlowNodes();
-private final Set<Integer> silentNodeIds = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> silentNodeIds = ConcurrentHashMap.newKeySet();
     private final List<RemoteFragment> warmUpFragments = new ArrayList<>();
     // A random start keeps a restarted gateway from reusing an id that a worker still knows.
     private final AtomicLong nextFragmentId =
@@ -45,10 +45,10 @@ private final Set<Integer> silentNodeIds = ConcurrentHashMap.newKeySet();
     }
 
     SlowNodes getSlowNodes() {
- return slowNodes;
-}
+        return slowNodes;
+    }
 
-/** Makes queries avoid a node that has not answered in time, until it answers anything. */
+    /** Makes queries avoid a node that has not answered in time, until it answers anything. */
     void recordSilence(int nodeId) {
         if (nodeId != node.getId() && silentNodeIds.add(nodeId)) {
             probeNode(nodeId);
@@ -123,7 +123,7 @@ private final Set<Integer> silentNodeIds = ConcurrentHashMap.newKeySet();
         long tick = tickCount.incrementAndGet();
         silentNodeIds.retainAll(node.catalogs().getCatalog().nodes().keySet());
         silentNodeIds.forEach(this::probeNode);
- slowNodes.onTick();
+        slowNodes.onTick();
         closeEndedWarmUpFragments();
         Map<Integer, Integer> pollCounts = new HashMap<>();
         for (RemoteFragment fragment : fragments.values()) {

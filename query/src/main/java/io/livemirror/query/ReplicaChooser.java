@@ -1,6 +1,5 @@
 package io.livemirror.query;
 
-import java.util.stream.Collectors;
 import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.snapshot.ReadTimestamps;
@@ -21,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -77,7 +77,9 @@ final class ReplicaChooser {
         if (coverNodeIds.stream().anyMatch(this::isSlow)) {
             nodeIds = selectFastNodes(sources.stream()
                     .map(source -> source.placement().servingNodeIds())
-                    .flatMap(ids -> ids.stream().filter(id -> coverNodeIds.contains(id) || ids.stream().anyMatch(this::isSlow))));
+                    .flatMap(ids -> ids.stream()
+                            .filter(id ->
+                                    coverNodeIds.contains(id) || ids.stream().anyMatch(this::isSlow))));
         }
         return assignSources(sources, nodeIds, false);
     }
@@ -127,7 +129,13 @@ final class ReplicaChooser {
      * own on, so that none gets all of its work.
      */
     Map<Integer, List<SourceDefinition>> assignScan(List<SourceDefinition> sources, boolean isCached) {
-        Map<Integer, List<SourceDefinition>> sourcesByNode = assignSources(sources, isCached ? Set.of() : selectFastNodes(sources.stream().flatMap(source -> source.placement().servingNodeIds().stream())), isCached);
+        Map<Integer, List<SourceDefinition>> sourcesByNode = assignSources(
+                sources,
+                isCached
+                        ? Set.of()
+                        : selectFastNodes(
+                                sources.stream().flatMap(source -> source.placement().servingNodeIds().stream())),
+                isCached);
         WatermarkView view = watermarks.getView();
         boolean isUneven = sourcesByNode.entrySet().stream()
                 .anyMatch(entry -> getSlowdown(entry.getKey(), view) > 1
@@ -162,8 +170,8 @@ final class ReplicaChooser {
      * shortly after {@code startNanos} it waits for one that is about to apply it.
      */
     List<Integer> findIdleReplicas(SourceDefinition source, Set<Integer> busyNodeIds, long startNanos) {
-        IntPredicate isIdle =
-                nodeId -> !busyNodeIds.contains(nodeId) && !isSlow(nodeId) && !isWarming(source, nodeId, watermarks.getView());
+        IntPredicate isIdle = nodeId ->
+                !busyNodeIds.contains(nodeId) && !isSlow(nodeId) && !isWarming(source, nodeId, watermarks.getView());
         WatermarkView view = watermarks.getView();
         while (System.nanoTime() - startNanos < USUAL_REPLICA_TIMEOUT_NANOS
                 && listReplicas(source, view).stream()
@@ -210,7 +218,8 @@ final class ReplicaChooser {
             int duration = entry.getValue().size() * getSlowdown(entry.getKey(), view);
             for (SourceDefinition source : entry.getValue()) {
                 int targetId = listAlternatives(source, entry.getKey(), view)
-                        .filter(nodeId -> !isWarming(source, nodeId, view) && !isSlow(nodeId)
+                        .filter(nodeId -> !isWarming(source, nodeId, view)
+                                && !isSlow(nodeId)
                                 && (sourcesByNode
                                                                 .getOrDefault(nodeId, List.of())
                                                                 .size()

@@ -1,11 +1,9 @@
 package io.livemirror.query;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.Arrays;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.execution.scan.Stripes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +15,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides one query's splits among the scan workers or the replicas, and remembers the workers that failed it. Each list of splits
@@ -57,9 +57,13 @@ final class SplitAssigner implements StripeQueue.Readers {
     /** Groups the stripes of {@code splits} by nodes other than {@code lateNodeId}, or returns nothing if there are none. */
     Map<Integer, List<Split>> findAlternatives(List<Split> splits, int lateNodeId, ScanMode mode) {
         List<Integer> workerIds = listWorkerIds(mode, id -> id == lateNodeId || failedWorkerIds.contains(id));
-        if (!splits.getFirst().isOnScanWorker() || workerIds.isEmpty()) { return divideSplits( splits, replicas.findAlternatives(Split.listSources(splits), lateNodeId),
+        if (!splits.getFirst().isOnScanWorker() || workerIds.isEmpty()) {
+            return divideSplits(
+                    splits,
+                    replicas.findAlternatives(Split.listSources(splits), lateNodeId),
                     ScanMode.SHORT,
-                    List.of()); }
+                    List.of());
+        }
         Map<Integer, List<SourceDefinition>> sourcesByReplica = new TreeMap<>();
         splits.forEach(split -> sourcesByReplica
                 .computeIfAbsent(split.replicaNodeId, _ -> new ArrayList<>())
@@ -83,7 +87,8 @@ final class SplitAssigner implements StripeQueue.Readers {
                 .flatMap(split -> listCandidates(split).stream())
                 .distinct()
                 .count();
-        long splitCount = splitsByOwnerId.values().stream().mapToLong(List::size).sum();
+        long splitCount =
+                splitsByOwnerId.values().stream().mapToLong(List::size).sum();
         // Each piece of a probe table repeats the builds, so there are only enough to use all nodes.
         long targetCount = switch (mode.stripedTableId()) {
             case Stripes.ALL_TABLES -> Math.ceilDiv(StripeQueue.PIECES_PER_NODE * readerCount, splitCount);

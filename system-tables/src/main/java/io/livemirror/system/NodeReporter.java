@@ -39,7 +39,8 @@ public final class NodeReporter {
                 topic == Topic.PINS ? environment.gateway().listPins() : List.of(),
                 topic == Topic.INDEXES ? listIndexes() : null,
                 request.signal() == null ? null : sessions.applySignal(request.signal()),
-                topic == Topic.HISTORY ? readHistory(request.segment()) : null, topic == Topic.TASKS ? environment.gateway().listTasks() : null);
+                topic == Topic.HISTORY ? readHistory(request.segment()) : null,
+                topic == Topic.TASKS ? environment.gateway().listTasks() : null);
     }
 
     private StatusMessage.HistoryReport readHistory(QueryHistory.@Nullable Segment segment) {

@@ -1,9 +1,9 @@
 package io.livemirror.system;
 
-import io.livemirror.execution.scheduler.TaskTimes;
 import io.livemirror.catalog.SecondaryIndex;
 import io.livemirror.cluster.source.pin.PinStatus;
 import io.livemirror.connector.spi.ConnectorStatus;
+import io.livemirror.execution.scheduler.TaskTimes;
 import io.livemirror.query.GroupLoad;
 import io.livemirror.storage.IndexProgress;
 import io.livemirror.storage.TableStatistics;
@@ -26,9 +26,9 @@ record StatusMessage(
         INDEXES,
         /** Needs feature level 3. */
         HISTORY,
-/** Needs feature level 5. */
-TASKS
-}
+        /** Needs feature level 5. */
+        TASKS
+    }
 
     record Request(
             Topic topic,
@@ -57,7 +57,8 @@ TASKS
             List<PinStatus> pins,
             @Nullable List<IndexReport> indexes,
             SessionSignal.@Nullable Result signalResult,
-            @Nullable HistoryReport history, @Nullable List<TaskTimes> tasks) {}
+            @Nullable HistoryReport history,
+            @Nullable List<TaskTimes> tasks) {}
 
     /** One replica's part of a secondary index. */
     record IndexReport(SecondaryIndex index, int sourceId, IndexProgress progress) {}

@@ -67,7 +67,7 @@ public final class SystemTables {
             case "system.snapshots" -> listSnapshots(catalog);
             case "system.indexes" -> new IndexStatuses(exchange).listRows(catalog, role);
             case "system.query_tasks" -> TaskRows.listTasks(exchange, catalog, role);
-case "system.pins" -> listPins(catalog);
+            case "system.pins" -> listPins(catalog);
             case "system.queries" ->
                 streamSessions()
                         .filter(session -> session.state().equals(SessionStatus.ACTIVE))

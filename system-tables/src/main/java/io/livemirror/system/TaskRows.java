@@ -1,7 +1,9 @@
 package io.livemirror.system;
 
+import io.livemirror.catalog.Catalog;
+import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.execution.scheduler.TaskTimes;
-import io.livemirror.catalog.Catalog;import io.livemirror.catalog.RoleDefinition;import io.livemirror.sql.pgcatalog.VirtualRow;
+import io.livemirror.sql.pgcatalog.VirtualRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -45,7 +45,8 @@ class SourceRowsTest {
                             List.of(),
                             null,
                             null,
-                            null, null));
+                            null,
+                            null));
         }
         SourceStatus status = new SourceStatus(source.id(), 2, 1, 1, 0, 0, 0, 0, true, false, null, Map.of());
         assertThat(new SourceRows(editor.getCatalog(), reports).getState(source, status, false))

@@ -38,9 +38,9 @@ public final class QueryScheduler implements AutoCloseable {
     private static final double MIN_PROTECTED_REPLAY_CORES = 0.05;
 
     /** Queries that use a smaller share of the cores do not delay replay. */
- private static final double MIN_SCANNING_SHARE = 0.125;
+    private static final double MIN_SCANNING_SHARE = 0.125;
 
-private static final long MIN_IDLE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MIN_IDLE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The threads that are in {@link QueryTask#waitForConsumer}. */
     final AtomicInteger suspendedThreadCount = new AtomicInteger();
@@ -62,7 +62,7 @@ private static final long MIN_IDLE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     final SlotPool background;
 
     private final int slotCount;
- private final TaskHistory history = new TaskHistory();
+    private final TaskHistory history = new TaskHistory();
     private final LongAdder taskCount = new LongAdder();
     private final IdleCores idleCores = new IdleCores();
     private final ReplayHeadroom headroom = new ReplayHeadroom();
@@ -141,12 +141,18 @@ private static final long MIN_IDLE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
         previousReplayCpuNanos = replayCpuNanos;
         idleReplayNanos = isReplaying ? 0 : idleReplayNanos + elapsedNanos;
         double headroomFraction = headroom.updateFraction(
-                ChangeStage.REPLAY_QUEUE.getDelayCount(), ChangeStage.REPLAY_QUEUE.getSlowDelayCount(),
-                background.throttle.getUsedCores() + foreground.throttle.getUsedCores() >= MIN_SCANNING_SHARE * idleCores.getCoreCount());
+                ChangeStage.REPLAY_QUEUE.getDelayCount(),
+                ChangeStage.REPLAY_QUEUE.getSlowDelayCount(),
+                background.throttle.getUsedCores() + foreground.throttle.getUsedCores()
+                        >= MIN_SCANNING_SHARE * idleCores.getCoreCount());
         boolean isReplayIdle = idleReplayNanos >= MIN_IDLE_REPLAY_NANOS;
         for (SlotPool pool : List.of(foreground, background)) {
             int throttledCount = pool.throttle.computeSlotCount(
-                    pool.getSlotCount(), pool.getWaitingCount() > 0, elapsedNanos, idleCoreCount, isReplayIdle ? 0 : headroomFraction);
+                    pool.getSlotCount(),
+                    pool.getWaitingCount() > 0,
+                    elapsedNanos,
+                    idleCoreCount,
+                    isReplayIdle ? 0 : headroomFraction);
             pool.setSlotCount(isReplayIdle ? Math.max(slotCount, throttledCount) : throttledCount);
             // A lock's holder can wait for memory, a device or a slot. Other queries get the slots of those that it
             // blocks.
@@ -154,7 +160,7 @@ private static final long MIN_IDLE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
                     .filter(thread -> thread.sampleIsBlockedInSlot(pool))
                     .count());
         }
- background.grantOverdueRequest();
+        background.grantOverdueRequest();
     }
 
     /** Ends idle threads, and the others when their work is done. */

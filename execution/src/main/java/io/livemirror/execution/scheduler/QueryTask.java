@@ -1,11 +1,8 @@
 package io.livemirror.execution.scheduler;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import io.livemirror.core.time.Clock;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
-import io.livemirror.core.thread.ResourceShare;
+import io.livemirror.core.time.Clock;
 import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.execution.memory.MemoryHolder;
 import io.livemirror.execution.memory.MemoryPool;
@@ -15,6 +12,8 @@ import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.memory.RoleMemories;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,15 +53,13 @@ public final class QueryTask implements MemoryHolder {
     private static final long SUSPENDED_THREAD_BYTES = 320 << 10;
 
     private static final int STREAM_BUFFER_DIVISOR = 4;
-    
+
     /** Foreground helpers compete with replay, so one query occupies at most this fraction of the slots. */
     private static final int FOREGROUND_SLOT_DIVISOR = 3;
 
-    
-
     final long createdNanos = System.nanoTime();
- final TaskPriority priority;
- final WaitTimes waitTimes = new WaitTimes();
+    final TaskPriority priority;
+    final WaitTimes waitTimes = new WaitTimes();
     private final QueryScheduler scheduler;
     private final boolean hasFreshnessLimit;
     private final QueryOwner owner;
@@ -72,7 +69,7 @@ public final class QueryTask implements MemoryHolder {
     private final AtomicLong runNanos = new AtomicLong();
     private final AtomicLong remoteCostNanos = new AtomicLong();
     private final Map<Integer, Long> completedNanosByNodeId = new ConcurrentHashMap<>();
-private final AtomicLong remoteHeldBytes = new AtomicLong();
+    private final AtomicLong remoteHeldBytes = new AtomicLong();
     private final AtomicLong remoteCpuNanos = new AtomicLong();
     private final AtomicBoolean hasCostReport = new AtomicBoolean();
     private final AtomicLong scannedRowCount = new AtomicLong();
@@ -84,11 +81,11 @@ private final AtomicLong remoteHeldBytes = new AtomicLong();
     // Only the task's first thread uses this list, before any other exists.
     private final List<ParallelLoop> serialLoops = new ArrayList<>();
     private volatile boolean hasClient;
- private volatile long predictedCostNanos;
+    private volatile long predictedCostNanos;
     private volatile boolean isParallel;
     private volatile int gatewayNodeId = TaskTimes.GATEWAY_TASK;
     private volatile boolean isStreaming;
-    
+
     private volatile boolean runsOnCaller;
     private volatile boolean hasAbandonedCaller;
     private volatile @Nullable LivemirrorException cancellation;
@@ -106,7 +103,7 @@ private final AtomicLong remoteHeldBytes = new AtomicLong();
         this.scheduler = scheduler;
         this.hasFreshnessLimit = hasFreshnessLimit;
         this.owner = owner;
- priority = new TaskPriority(hasFreshnessLimit, owner, runNanos::get);
+        priority = new TaskPriority(hasFreshnessLimit, owner, runNanos::get);
         roleMemory = scheduler.getRoleMemory(owner);
         memory = roleMemory.getPool().createUnlimitedChild();
         spillPool = roleMemory.getSpillPool().createUnlimitedChild();
@@ -563,7 +560,13 @@ private final AtomicLong remoteHeldBytes = new AtomicLong();
     }
 
     void waitForIo(Runnable action) {
-        callWithoutSlot(() -> { action.run(); return true; }, true, getSlotTimeoutNanos());
+        callWithoutSlot(
+                () -> {
+                    action.run();
+                    return true;
+                },
+                true,
+                getSlotTimeoutNanos());
     }
 
     private static long getSlotTimeoutNanos() {
@@ -576,14 +579,14 @@ private final AtomicLong remoteHeldBytes = new AtomicLong();
             return blockingCall.get();
         }
         recordRecentCpuTime(thread);
-thread.hasSlot = false;
+        thread.hasSlot = false;
         thread.getPool().releaseSlot();
- long startNanos = System.nanoTime();
+        long startNanos = System.nanoTime();
         try {
             return blockingCall.get();
         } finally {
             waitTimes.recordWait(isForIo, System.nanoTime() - startNanos);
-thread.getPool().acquireSlot(this, thread, slotTimeoutNanos);
+            thread.getPool().acquireSlot(this, thread, slotTimeoutNanos);
             thread.hasSlot = true;
         }
     }
@@ -596,7 +599,7 @@ thread.getPool().acquireSlot(this, thread, slotTimeoutNanos);
     /** Returns whether the task is still on one thread, or reads only small tables and is short. */
     boolean isTiny() {
         return hasClient && (!isParallel || (priority.hasSmallInput && priority.isShort()));
-}
+    }
 
     /** Without a freshness limit, a task that needs helpers is about to become long. */
     SlotPool getHelperPool() {
@@ -614,8 +617,6 @@ thread.getPool().acquireSlot(this, thread, slotTimeoutNanos);
                 && !scheduler.memory.isUnderPressure()
                 && (!isStreaming || scheduler.suspendedThreadCount.get() < MAX_SUSPENDED_THREADS);
     }
-
-    
 
     /** The thread may hold a lock that the slots' holders need, so it takes a slot back without waiting for one. */
     boolean waitForMemory(MemoryWait wait) {
@@ -659,6 +660,4 @@ thread.getPool().acquireSlot(this, thread, slotTimeoutNanos);
             }
         });
     }
-
-    
 }

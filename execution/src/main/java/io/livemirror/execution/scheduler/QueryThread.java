@@ -40,7 +40,7 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
     boolean hasSlot = true;
 
     long sliceStartNanos;
- boolean wasOverdue;
+    boolean wasOverdue;
     long accountedNanos;
     /** The CPU time that the pool has yet to charge to the task's role. */
     long unchargedNanos;
@@ -258,7 +258,7 @@ final class QueryThread extends Thread implements IoClass.Provider, BlockReadCou
             moveToBackground();
         }
         startTimeSlice(request);
-runBody(request.task, Objects.requireNonNull(request.body));
+        runBody(request.task, Objects.requireNonNull(request.body));
         return true;
     }
 
@@ -272,8 +272,8 @@ runBody(request.task, Objects.requireNonNull(request.body));
             LOGGER.error("query thread {} has an unhandled failure", getName(), e);
         } finally {
             task.recordRecentCpuTime(this);
- slotRetentionNanos = 0;
-getBudget().restoreUsage(ThreadBudget.Usage.NONE);
+            slotRetentionNanos = 0;
+            getBudget().restoreUsage(ThreadBudget.Usage.NONE);
             task.threadCount.decrementAndGet();
             getPool().chargeCpuTime(getPool().getShare(task), this);
         }

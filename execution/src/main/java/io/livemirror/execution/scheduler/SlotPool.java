@@ -1,13 +1,13 @@
 package io.livemirror.execution.scheduler;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import io.livemirror.core.thread.FairQueue;
 import io.livemirror.core.thread.ResourceShare;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -47,7 +47,7 @@ final class SlotPool {
     private final int maxIdleThreadCount;
     private final Consumer<SlotRequest> threadFactory;
     private final FairQueue<SlotRequest> requests = new FairQueue<>(MAX_ROLE_CREDIT_NANOS, PriorityQueue::new);
- private final SequencedSet<SlotRequest> requestsByArrival = new LinkedHashSet<>();
+    private final SequencedSet<SlotRequest> requestsByArrival = new LinkedHashSet<>();
     private final Map<ResourceShare, Integer> waitingCounts = new ConcurrentHashMap<>();
     // Last in, first out: the most recently used thread has the warmest cache, and surplus threads time out.
     private final Deque<QueryThread> idleThreads = new ArrayDeque<>();
@@ -161,7 +161,10 @@ final class SlotPool {
             long startNanos = System.nanoTime();
             while (thread.takeGrant() == null
                     && !(System.nanoTime() - startNanos >= timeoutNanos && takeExtraSlot(request))) {
-                LockSupport.parkNanos(this, timeoutNanos); } } thread.startTimeSlice(request);
+                LockSupport.parkNanos(this, timeoutNanos);
+            }
+        }
+        thread.startTimeSlice(request);
     }
 
     private synchronized boolean takeExtraSlot(SlotRequest request) {

@@ -27,7 +27,9 @@ final class SlotRequest implements Comparable<SlotRequest> {
         share = pool.getShare(task);
         this.body = body;
         this.thread = thread;
-        rank = pool.isBackground() ? task.priority.getQueueRank() : createdNanos + task.priority.getForegroundDelayNanos();
+        rank = pool.isBackground()
+                ? task.priority.getQueueRank()
+                : createdNanos + task.priority.getForegroundDelayNanos();
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.livemirror.execution.scheduler;
 
-import io.livemirror.core.time.Clock;
 import io.livemirror.core.thread.ResourceShare;
+import io.livemirror.core.time.Clock;
 import io.livemirror.execution.memory.QueryOwner;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -41,9 +41,7 @@ final class TaskPriority {
     TaskPriority(boolean hasFreshnessLimit, QueryOwner owner, LongSupplier cpuNanos) {
         this.hasFreshnessLimit = hasFreshnessLimit;
         share = owner.share();
-        startMicros = owner.startMicros() != 0
-                ? owner.startMicros()
-                : Clock.SYSTEM.getWallMicros();
+        startMicros = owner.startMicros() != 0 ? owner.startMicros() : Clock.SYSTEM.getWallMicros();
         this.cpuNanos = cpuNanos;
     }
 

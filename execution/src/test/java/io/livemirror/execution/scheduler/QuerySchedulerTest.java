@@ -1,7 +1,5 @@
 package io.livemirror.execution.scheduler;
 
-import io.livemirror.execution.memory.QueryOwner;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,11 +8,13 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.type.Values;
 import io.livemirror.execution.memory.MemoryPool;
+import io.livemirror.execution.memory.QueryOwner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -239,7 +239,8 @@ final class QuerySchedulerTest {
             assertThat(scheduler.getHistory().listTasks())
                     .filteredOn(task -> task.queryStartMicros() == 2)
                     .singleElement()
-                    .matches(task -> task.slotWaitNanos() >= Duration.ofMillis(500).toNanos() && !task.isCancelled());
+                    .matches(task ->
+                            task.slotWaitNanos() >= Duration.ofMillis(500).toNanos() && !task.isCancelled());
         }
     }
 
