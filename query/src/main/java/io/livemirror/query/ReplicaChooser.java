@@ -100,7 +100,7 @@ final class ReplicaChooser {
             for (SourceDefinition source : assigned) {
                 int ownerId = nodeId;
                 for (SourceWatermark.Replica replica : listReplicas(source, view)) {
-                    if ((isAboutToApply(replica) || canRead(source, replica.nodeId(), true))
+                    if ((isAboutToApply(source, replica) || canRead(source, replica.nodeId(), true))
                             && isPreferred(source, replica.nodeId(), ownerId, Set.of(), view)) {
                         ownerId = replica.nodeId();
                     }
