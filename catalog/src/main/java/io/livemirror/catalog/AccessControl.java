@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memberships, the owners and the rights that are not on a relation or a source. Needs feature level 3.
+ * The memberships, the owners and the rights that are not on a relation or a source.
  *
  * @param ownerIds the owning role by relation id; the superusers own every other relation
  * @param schemas by name; every other schema is {@link Namespace#SHARED_SCHEMA}

@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origins by table id
  * @param droppedTables the published tables that an operator has dropped, by name, each with its excluded column names
- * @param releasedNames by the name that a source's table had before a rename, until another table takes it; empty below feature level 2
+ * @param releasedNames by the name that a source's table had before a rename, until another table takes it
  * @param replacingOids by table id and source id, the OID of the table that last replaced the source's, or 0 if none fills it
- *     since; empty below feature level 4
- * @param publicationHistories by source id; empty below feature level 4
- * @param columnIdentities by table id; empty below feature level 4
+ *     since
+ * @param publicationHistories by source id
+ * @param columnIdentities by table id
  */
 public record BindingRegistry(
         Map<Integer, TableOrigin> origins,

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param access null while it has its initial value, as it has below feature level 3
  * @param workspaces null while it is empty, as it is below feature level 3
  * @param reusedNames null if it is empty, as it is below feature level 3 and without a pushed source
- * @param indexes those of the mirrored tables; none below feature level 3
+ * @param indexes those of the mirrored tables
  * @param resourceGroups ordered by id, without the default group while that has its initial settings
  * @param minLogReplicaCount as {@code admin log-replicas} has set it, or 0; it is 0 below feature level 5
  * @param silentSources by source id; none below feature level 5

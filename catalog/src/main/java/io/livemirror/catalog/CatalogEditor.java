@@ -1,7 +1,5 @@
 package io.livemirror.catalog;
 
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
 import io.livemirror.protocol.transport.FeatureRange;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -181,7 +179,7 @@ public final class CatalogEditor {
     /** Without a pushed source no log has former names, so the records are discarded. */
     public void updateReusedNames(UnaryOperator<ReusedNames> update) {
         boolean hasPushedSource = sources.values().stream().anyMatch(source -> source.origin() == null);
-        reusedNames = features.hasLevel3() && hasPushedSource ? update.apply(reusedNames) : ReusedNames.EMPTY;
+        reusedNames = hasPushedSource ? update.apply(reusedNames) : ReusedNames.EMPTY;
     }
 
     public BindingRegistry getBindings() {
@@ -259,13 +257,6 @@ public final class CatalogEditor {
     /** Records the release of a node that is starting, or throws if it cannot run in this cluster. */
     public void registerFeatures(int nodeId, FeatureRange supported) {
         features = features.withNode(nodeId, supported, nodes.keySet());
-        NodeDefinition node = nodes.get(nodeId);
-        if (node != null && node.scanWorker() && !features.hasLevel3()) {
-            throw new LivemirrorException(
-                    SqlState.CONFIG_FILE_ERROR,
-                    "scan_worker needs feature level 3, and the cluster has %d; upgrade the other nodes first"
-                            .formatted(features.clusterLevel()));
-        }
     }
 
     /** Raises the feature level to the highest that the present nodes support. */
@@ -306,13 +297,12 @@ public final class CatalogEditor {
         return buildVersion(
                 version,
                 changesOnlyPlacement() ? base.definitionVersion() : version,
-                startsBranch && features.hasLevel3() ? next.withBranch(version) : next);
+                startsBranch ? next.withBranch(version) : next);
     }
 
     /** A node that starts later, or skips {@code version}, has no other way to learn of the voters that it replaces. */
     private List<VoterSet> listFormerVoterSets(long version) {
-        if (!features.hasLevel4()
-                || !identity.incarnationId().equals(base.identity().incarnationId())) {
+        if (!identity.incarnationId().equals(base.identity().incarnationId())) {
             return List.of();
         }
         List<VoterSet> sets = new ArrayList<>(identity.formerVoterSets());

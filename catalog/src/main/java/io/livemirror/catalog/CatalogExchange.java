@@ -36,16 +36,14 @@ import java.util.zip.InflaterInputStream;
 public final class CatalogExchange implements MessageReceiver {
     /** The sender's version, and a request for any newer one. */
     private static final byte REQUEST = 1;
-    /** A version and its compressed object. */
-    private static final byte CONTENT = 2;
-    /** The sender's version and, at feature level 3, that version's id, in reply to a content. */
+    /** The sender's version and that version's id, in reply to an {@link #OBSERVATION}. */
     private static final byte ACKNOWLEDGEMENT = 3;
-    /** The sender's version and the random id of its process. Only at feature level 3. */
+    /** The sender's version and the random id of its process. */
     private static final byte PROCESS = 4;
-    /** A version, the count and the process ids of its observation, and its compressed object. Only at feature level 3. */
+    /** A version, the count and the process ids of its observation, and its compressed object. */
     private static final byte OBSERVATION = 5;
 
-    /** The sender's version, its process id and its monotonic time, as a request for a {@link #REPORT}. Only at feature level 4. */
+    /** The sender's version, its process id and its monotonic time, as a request for a {@link #REPORT}. */
     private static final byte PROBE = 6;
 
     /** The sender's version, the process id and the time of the {@link #PROBE} that it answers, and the version's id. */
@@ -64,10 +62,9 @@ public final class CatalogExchange implements MessageReceiver {
 
     private final Map<Integer, Long> acknowledgedVersions = new HashMap<>();
     private final Set<Integer> unreachableNodeIds = new HashSet<>();
-    /** By node id, when the unanswered request for its version was first sent, and when the last answered one was. */
-    private final Map<Integer, Long> requestNanos = new HashMap<>();
-
+    /** By node id, when the last answered {@link #PROBE} was sent. */
     private final Map<Integer, Long> confirmedNanos = new HashMap<>();
+
     private long lastRequestNanos;
     private volatile Content content = new Content(0, ByteBuffer.allocate(0));
 
@@ -76,8 +73,6 @@ public final class CatalogExchange implements MessageReceiver {
     /** This node's access to the stored catalog. No method blocks. */
     public interface StoreReader {
         void requestRead();
-
-        boolean isStoreUnavailable();
     }
 
     /** Creates the receiver of {@link Channel#CATALOG}. {@code executor} encodes and decodes, and does no I/O. */
@@ -107,9 +102,9 @@ public final class CatalogExchange implements MessageReceiver {
         recordVersion(senderNodeId, version);
         if (type == REQUEST && version < catalogs.getCatalog().version()) {
             executor.execute(() -> sendCatalog(senderNodeId));
-        } else if (type == CONTENT || type == OBSERVATION) {
+        } else if (type == OBSERVATION) {
             Set<Long> processIds = new HashSet<>();
-            for (int count = type == OBSERVATION ? message.getInt() : 0; count > 0; count--) {
+            for (int count = message.getInt(); count > 0; count--) {
                 processIds.add(message.getLong());
             }
             byte[] compressed = new byte[message.remaining()];
@@ -118,13 +113,10 @@ public final class CatalogExchange implements MessageReceiver {
         } else if (type == PROBE) {
             ByteBuffer probe = encodeProbe(message.getLong(), message.getLong());
             executor.execute(() -> sendReport(senderNodeId, probe));
-        } else if (type == REPORT || type == ACKNOWLEDGEMENT) {
-            boolean wasRequested = type == REPORT
-                    ? recordReport(senderNodeId, version, message)
-                    : recordAnswer(senderNodeId, isOwnVersion(version, message));
-            if (wasRequested && version > catalogs.getCatalog().version()) {
-                requestCatalog(transport, senderNodeId, catalogs.getCatalog().version());
-            }
+        } else if (type == REPORT
+                && recordReport(senderNodeId, version, message)
+                && version > catalogs.getCatalog().version()) {
+            requestCatalog(transport, senderNodeId, catalogs.getCatalog().version());
         }
     }
 
@@ -137,11 +129,9 @@ public final class CatalogExchange implements MessageReceiver {
     /** Sends this process's id to all peers. */
     public void announceProcess() {
         Catalog catalog = catalogs.getCatalog();
-        if (catalog.features().hasLevel3()) {
-            for (int nodeId : listPeerIds()) {
-                ByteBuffer body = ByteBuffer.allocate(Long.BYTES).putLong(0, processId);
-                transport.send(nodeId, Channel.CATALOG, encodeHeader(PROCESS, catalog.version()), body);
-            }
+        for (int nodeId : listPeerIds()) {
+            ByteBuffer body = ByteBuffer.allocate(Long.BYTES).putLong(0, processId);
+            transport.send(nodeId, Channel.CATALOG, encodeHeader(PROCESS, catalog.version()), body);
         }
     }
 
@@ -189,10 +179,7 @@ public final class CatalogExchange implements MessageReceiver {
         }
     }
 
-    /**
-     * Asks all nodes for their version. Below feature level 4 the request is an empty content, which every release acknowledges, but
-     * whose acknowledgement does not say which request it answers.
-     */
+    /** Asks all nodes for their version. */
     void requestVersions() {
         Catalog catalog = catalogs.getCatalog();
         List<Integer> peerIds = listPeerIds();
@@ -203,22 +190,10 @@ public final class CatalogExchange implements MessageReceiver {
                 return;
             }
             lastRequestNanos = nowNanos;
-            if (catalog.features().hasLevel4()) {
-                requestNanos.clear();
-            } else {
-                peerIds.forEach(nodeId -> requestNanos.putIfAbsent(nodeId, nowNanos));
-            }
         }
         for (int nodeId : peerIds) {
-            if (catalog.features().hasLevel4()) {
-                transport.send(
-                        nodeId,
-                        Channel.CATALOG,
-                        encodeHeader(PROBE, catalog.version()),
-                        encodeProbe(processId, nowNanos));
-            } else {
-                transport.send(nodeId, Channel.CATALOG, encodeHeader(CONTENT, 0));
-            }
+            transport.send(
+                    nodeId, Channel.CATALOG, encodeHeader(PROBE, catalog.version()), encodeProbe(processId, nowNanos));
         }
     }
 
@@ -264,17 +239,8 @@ public final class CatalogExchange implements MessageReceiver {
     }
 
     private static ByteBuffer encodeVersionId(Catalog catalog) {
-        String versionId = catalog.features().hasLevel3() ? catalog.identity().findVersionId(0) : null;
+        String versionId = catalog.identity().findVersionId(0);
         return StandardCharsets.US_ASCII.encode(Objects.requireNonNullElse(versionId, ""));
-    }
-
-    /** Returns whether a request was outstanding. */
-    private synchronized boolean recordAnswer(int nodeId, boolean hasSameVersion) {
-        Long sentNanos = requestNanos.remove(nodeId);
-        if (sentNanos != null && hasSameVersion) {
-            confirmedNanos.put(nodeId, sentNanos);
-        }
-        return sentNanos != null;
     }
 
     private List<Integer> listPeerIds() {
@@ -332,7 +298,7 @@ public final class CatalogExchange implements MessageReceiver {
         if (current.version != catalog.version()) {
             // Another thread has encoded a newer version, which has another observation.
             sendCatalog(nodeId);
-        } else if (catalog.features().hasLevel3()) {
+        } else {
             int count = observation.processIds().size();
             ByteBuffer processIds =
                     ByteBuffer.allocate(Integer.BYTES + count * Long.BYTES).putInt(count);
@@ -343,8 +309,6 @@ public final class CatalogExchange implements MessageReceiver {
                     encodeHeader(OBSERVATION, current.version),
                     processIds.flip(),
                     current.compressed);
-        } else {
-            transport.send(nodeId, Channel.CATALOG, encodeHeader(CONTENT, current.version), current.compressed);
         }
     }
 
@@ -356,10 +320,7 @@ public final class CatalogExchange implements MessageReceiver {
                     // The node whose history the store lacks stops at its next check.
                     return;
                 }
-                // Below feature level 3 no node sends observations, and an outage of the store must not stop the
-                // cluster.
-                if (processIds.contains(processId)
-                        || (!received.features().hasLevel3() && storeReader.isStoreUnavailable())) {
+                if (processIds.contains(processId)) {
                     catalogs.publish(new CatalogService.Observation(received, processIds));
                 } else {
                     synchronized (this) {

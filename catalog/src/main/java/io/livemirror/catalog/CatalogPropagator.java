@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -163,7 +162,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         requireRevocations(baseVersion, timeout);
         long requiredVersion = Math.min(version, confirmableVersion);
         if (requiredVersion > baseVersion) {
-            requireCurrentMajorities(requiredVersion, voters::listOutdatedMajorityIds, timeout);
+            requireCurrentMajorities(requiredVersion, timeout);
         }
     }
 
@@ -177,7 +176,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         if (version <= Math.max(baseVersion, enforcedVersion.get())) {
             return;
         }
-        Set<Integer> readerIds = requireCurrentMajorities(version, voters::listUnrevokedNodeIds, timeout);
+        Set<Integer> readerIds = requireCurrentMajorities(version, timeout);
         if (!readerIds.containsAll(
                 exchange.listOutdatedNodeIds(getCatalog().nodes().keySet(), version))) {
             // Until now, the others could renew these nodes' leases.
@@ -188,14 +187,13 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
     }
 
     /**
-     * Nodes without the object store confirm each other's catalog, so those that lack a version must be no majority. {@code majorityFinder}
-     * lists the members of such majorities, apart from the given nodes. Returns the silent nodes that have read the version from the store.
+     * Nodes without the object store confirm each other's catalog, so those that lack a version must be no majority.
+     * Returns the silent nodes that have read the version from the store.
      */
-    private Set<Integer> requireCurrentMajorities(
-            long version, BiFunction<Long, Set<Integer>, Set<Integer>> majorityFinder, Duration timeout) {
+    private Set<Integer> requireCurrentMajorities(long version, Duration timeout) {
         long deadlineNanos = environment.getMonotonicNanos() + timeout.toNanos();
         Set<Integer> readerIds = new HashSet<>();
-        Set<Integer> nodeIds = majorityFinder.apply(version, readerIds);
+        Set<Integer> nodeIds = voters.listOutdatedMajorityIds(version, readerIds);
         while (!nodeIds.isEmpty()) {
             if (environment.getMonotonicNanos() - deadlineNanos > 0) {
                 throw new LivemirrorException(
@@ -207,10 +205,10 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
             }
             exchange.requestVersions();
             environment.parkNanos(MAX_CHECK_INTERVAL_NANOS);
-            nodeIds = majorityFinder.apply(version, readerIds);
+            nodeIds = voters.listOutdatedMajorityIds(version, readerIds);
             if (!nodeIds.isEmpty()) {
                 readerIds.addAll(storeReaderProbe.listReaderIds(nodeIds, version));
-                nodeIds = majorityFinder.apply(version, readerIds);
+                nodeIds = voters.listOutdatedMajorityIds(version, readerIds);
             }
         }
         return readerIds;
@@ -252,7 +250,7 @@ public final class CatalogPropagator implements GatewayCatalogs, CatalogExchange
         exchange.announceVersion(version, concurrentAction, ACKNOWLEDGEMENT_TIMEOUT);
         if (revocationVersion >= version && enforcedVersion.get() < version) {
             boolean canRenewLeases =
-                    !voters.listUnrevokedNodeIds(version, Set.of()).isEmpty();
+                    !voters.listOutdatedMajorityIds(version, Set.of()).isEmpty();
             exchange.waitForAllNodes(version, RIGHTS_LEASE);
             if (!canRenewLeases) {
                 enforcedVersion.accumulateAndGet(version, Math::max);

@@ -40,18 +40,14 @@ public final class CatalogStore {
     private static final int FORMAT_VERSION = 7;
     /** Catalogs that release 0.6.0 may have to read keep this version. It refuses unknown fields, so later ones are omitted while empty. */
     private static final int LEVEL_4_FORMAT_VERSION = 6;
-    /** Catalogs that release 0.5.0 may have to read keep this version. */
-    private static final int LEVEL_3_FORMAT_VERSION = 5;
-    /** Catalogs that release 0.4.0 may have to read keep this version. */
-    private static final int LEVEL_2_FORMAT_VERSION = 4;
-    /** Tombstones, and catalogs that release 0.3.0 may have to read, keep this version. */
-    private static final int LEVEL_1_FORMAT_VERSION = 3;
+
+    private static final int TOMBSTONE_FORMAT_VERSION = 3;
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final String KEY_PREFIX = "catalog/";
     private static final Pattern KEY_PATTERN = Pattern.compile(KEY_PREFIX + "\\d{12}");
     private static final MemorySegment TOMBSTONE =
-            MemorySegment.ofArray(writeHeader(LEVEL_1_FORMAT_VERSION, new byte[HEADER_BYTES]));
+            MemorySegment.ofArray(writeHeader(TOMBSTONE_FORMAT_VERSION, new byte[HEADER_BYTES]));
     private static final ObjectMapper MAPPER = LargeJson.createBuilder()
             .visibility(PropertyAccessor.ALL, Visibility.NONE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
@@ -72,7 +68,7 @@ public final class CatalogStore {
         // A large catalog fits the heap only a few times, so it is encoded into an array of its exact size.
         ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(measureCatalog(catalog)));
         MAPPER.writeValue(new ByteBufferBackedOutputStream(content.position(HEADER_BYTES)), catalog);
-        return writeHeader(selectFormatVersion(catalog.features()), content.array());
+        return writeHeader(catalog.features().hasLevel5() ? FORMAT_VERSION : LEVEL_4_FORMAT_VERSION, content.array());
     }
 
     /** Returns the size of the encoded catalog. */
@@ -96,19 +92,6 @@ public final class CatalogStore {
             throw new UncheckedIOException(e);
         }
         return byteCount.get();
-    }
-
-    private static int selectFormatVersion(FeatureLevels features) {
-        if (features.hasLevel5()) {
-            return FORMAT_VERSION;
-        }
-        if (features.hasLevel4()) {
-            return LEVEL_4_FORMAT_VERSION;
-        }
-        if (features.hasLevel3()) {
-            return LEVEL_3_FORMAT_VERSION;
-        }
-        return features.hasLevel2() ? LEVEL_2_FORMAT_VERSION : LEVEL_1_FORMAT_VERSION;
     }
 
     /** Throws {@link UnreadableFileException} unless {@code content} has the checksum and the format version of a catalog, and returns that version. */

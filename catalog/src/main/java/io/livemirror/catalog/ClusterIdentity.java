@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     feature level 3.
  * @param branchIds by version, the id of the first version after each of the latest starts of a process. A put-back is followed by
  *     starts, so histories diverge at one of these, however many versions ago. It is null below feature level 3.
- * @param formerVoterSets those of which a majority may still run with an earlier catalog; none below feature level 4
+ * @param formerVoterSets those of which a majority may still run with an earlier catalog
  */
 public record ClusterIdentity(
         String incarnationId,

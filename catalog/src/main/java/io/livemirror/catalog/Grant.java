@@ -23,7 +23,7 @@ public record Grant(
          * on a column, and 4 on a relation.
          */
         PENDING_SELECT,
-        /** This and the following apply to writable tables, and need feature level 3. */
+        /** This and the following apply to writable tables. */
         INSERT,
         UPDATE,
         DELETE,

@@ -7,12 +7,12 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mirrored tables at one timestamp, kept until DROP SNAPSHOT. Needs feature level 3.
+ * The mirrored tables at one timestamp, kept until DROP SNAPSHOT.
  *
  * @param id random and positive, so that no restored or forked catalog gives it to another snapshot
  * @param byteCount the size of the sources' files when the snapshot was taken
  * @param error why it has failed, or the tables that a READY one cannot read
- * @param damage the unreadable object that the scrubber has found in a READY one; null below feature level 4
+ * @param damage the unreadable object that the scrubber has found in a READY one
  */
 public record NamedSnapshot(
         long id,

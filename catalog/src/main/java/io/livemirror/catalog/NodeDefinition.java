@@ -8,7 +8,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  * @param draining whether its replicas are being moved to other nodes
  * @param gatewayOnly whether it only serves sessions. Such a node is always draining, so it receives no replica.
  * @param scanWorker whether it also runs long scans over the object store. Such a node is always gateway-only.
- * @param restarting whether its roles are being lent to other nodes until its next process registers; false below feature level 3
+ * @param restarting whether its roles are being lent to other nodes until its next process registers
  */
 public record NodeDefinition(
         int id,

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The weight and the limits of some roles' queries. Needs feature level 3.
+ * The weight and the limits of some roles' queries.
  *
  * @param memoryPercent the part of each node's query memory that its roles may use together
  * @param maxRunningQueries on all gateways together, or {@link #UNLIMITED}

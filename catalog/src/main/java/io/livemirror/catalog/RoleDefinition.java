@@ -21,7 +21,7 @@ public record RoleDefinition(
         @Nullable String scramVerifier,
         Map<String, String> settings,
         List<Grant> grants) {
-    /** The id of the entry that holds the grants to PUBLIC. It exists from the first of them, and needs feature level 3. */
+    /** The id of the entry that holds the grants to PUBLIC. It exists from the first of them. */
     public static final int PUBLIC_ID = 0;
 
     public static final RoleDefinition EMPTY_PUBLIC =

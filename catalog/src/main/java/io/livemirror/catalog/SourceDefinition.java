@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param finished whether FINISH was requested; it takes effect once the source's log records it
  * @param origin the database that a node follows, or null if a client pushes the log
  * @param reopened whether a recovery has undone its FINISH, and the operator has yet to decide. No connector follows it, because
- *     its database can have been emptied or reused since. It is false below feature level 4.
+ *     its database can have been emptied or reused since.
  */
 public record SourceDefinition(
         int id,
@@ -30,8 +30,8 @@ public record SourceDefinition(
     }
 
     /** Returns the source after a recovery from before its FINISH. */
-    public SourceDefinition withLostFinish(FeatureLevels features) {
-        return new SourceDefinition(id, name, staged, false, placement, origin, origin != null && features.hasLevel4());
+    public SourceDefinition withLostFinish() {
+        return new SourceDefinition(id, name, staged, false, placement, origin, origin != null);
     }
 
     /** Also ends the state {@link #reopened}. */

@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param reloadCounts the number of RELOAD TABLE statements by table id; the connector reloads when one changes
  * @param ownerId the cluster incarnation that owns the subscription; null stands for the cluster's first
  * @param generation the number of times that the whole source has been reloaded, each time with a new subscription
- * @param excludedTables the database's tables that the mirror omits on purpose; empty below feature level 3
+ * @param excludedTables the database's tables that the mirror omits on purpose
  * @param unpublishedByName for each table name that the connector has looked up, whether the database has such a table
  *     and does not publish it; null until the source has run at feature level 3. See {@link OmittedTables}.
  * @param concurrentReloads by table id, the catalog version of the last RELOAD TABLE ... CONCURRENTLY that is incomplete
- * @param reloadSequences by table id, the sequence at which the source's log had all repairs of the last complete one; empty below feature level 4
+ * @param reloadSequences by table id, the sequence at which the source's log had all repairs of the last complete one
  */
 public record SourceOrigin(
         String connectorName,

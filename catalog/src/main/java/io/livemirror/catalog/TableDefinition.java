@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerColumnIds the column that had each name before a rename or a drop, for shards that have not migrated yet
  * @param referenceSourceName the only source that queries read, if every source has a copy of the table
  * @param unroundedDefaults by column id, the declared defaults that the column's first type may have rounded
- * @param computedDefaultColumnIds the columns whose default only the source can evaluate; empty below feature level 3
+ * @param computedDefaultColumnIds the columns whose default only the source can evaluate
  */
 public record TableDefinition(
         TableSchema schema,

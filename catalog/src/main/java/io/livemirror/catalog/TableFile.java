@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable data file of a {@link WritableTable}.
  *
  * @param content the bytes of a small file that only its session has seen; null once the object {@code key} exists
- * @param labelMaps for the enum columns whose values a source has renamed since the file was written; none below feature level 4
+ * @param labelMaps for the enum columns whose values a source has renamed since the file was written
  */
 public record TableFile(
         String key,

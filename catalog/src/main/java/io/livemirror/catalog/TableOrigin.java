@@ -28,21 +28,21 @@ import org.jspecify.annotations.Nullable;
  * @param excludedColumnNames the sources' names of the columns that an operator has dropped
  * @param sourceColumnNames by column id, the name on the sources, which an operator's rename does not change
  * @param createdStaged whether a staged source created the table
- * @param replacements by column id; empty below feature level 2
- * @param revertMicros by source id, its {@code validFromMicros} before DDL of which its log has nothing yet; empty below feature level 2
+ * @param replacements by column id
+ * @param revertMicros by source id, its {@code validFromMicros} before DDL of which its log has nothing yet
  * @param validities by source id; below feature level 2, {@code validFromMicros} covers that DDL too
- * @param droppedSourceColumnIds the columns with a default whose last source was dropped; empty below feature level 2
+ * @param droppedSourceColumnIds the columns with a default whose last source was dropped
  * @param movedColumnIds by source id and the source's column number, the column to which views and grants have followed it. The
  *     source's log can lack that move after a restart. Empty below feature level 2.
- * @param droppedSourceNames the table's names on dropped sources, until an active source has reconciled it; empty below feature level 2
- * @param outdatedTypeColumnIds the columns whose type is only that of a dropped or a staged source; empty below feature level 2
- * @param columnAliases by a name on the sources that no visible column has, the name that an operator gave it; empty below feature level 2
+ * @param droppedSourceNames the table's names on dropped sources, until an active source has reconciled it
+ * @param outdatedTypeColumnIds the columns whose type is only that of a dropped or a staged source
+ * @param columnAliases by a name on the sources that no visible column has, the name that an operator gave it
  * @param unknownDefaults by the id of a column whose value is unknown in the rows of a source that lacks it, the finished sources for
- *     which RELOAD TABLE has accepted NULL; empty below feature level 4
- * @param unexchangedSourceIds the sources that have yet to repeat another's exchange of this table's name; empty below feature level 4
+ *     which RELOAD TABLE has accepted NULL
+ * @param unexchangedSourceIds the sources that have yet to repeat another's exchange of this table's name
  * @param enumValues by the id of an enum column with a value that only some sources have renamed, their definitions; empty below feature
  *     level 4
- * @param retainedColumns by source id; empty below feature level 4
+ * @param retainedColumns by source id
  */
 public record TableOrigin(
         List<Group> groups,

@@ -57,18 +57,6 @@ final class VoterHistory {
         return nodeIds;
     }
 
-    /**
-     * Like {@link #listOutdatedMajorityIds}, for a revocation. No catalog records a former sole voter below feature level 4, so it can be
-     * any voter that has been silent since this node's start.
-     */
-    synchronized Set<Integer> listUnrevokedNodeIds(long version, Set<Integer> currentIds) {
-        Set<Integer> nodeIds = listOutdatedMajorityIds(version, currentIds);
-        if (!catalog.features().listNodeIdsBelowLevel4(catalog.nodes().keySet()).isEmpty()) {
-            nodeIds.addAll(listOutdatedIds(new VoterSet(Majorities.listVoterIds(catalog), 1), currentIds));
-        }
-        return nodeIds;
-    }
-
     private Set<Integer> listMajorityIds(VoterSet set, Set<Integer> currentIds) {
         Set<Integer> nodeIds = listOutdatedIds(set, currentIds);
         return Majorities.isMajority(nodeIds, set.voterIds()) ? nodeIds : Set.of();

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The writable tables by id, the quotas that differ from the default by schema name, and the comments. Needs feature level 3. */
+/** The writable tables by id, the quotas that differ from the default by schema name, and the comments. */
 public record Workspaces(
         SortedMap<Integer, WritableTable> tables, Map<String, Long> quotaBytes, List<Comment> comments) {
     public static final long DEFAULT_QUOTA_BYTES = 100L << 30;

@@ -131,9 +131,8 @@ class CatalogConfirmationTest {
         third.requireRevocations(baseVersion);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void revocationCountsAFormerlySoleVoterThatItsNodeNeverSawAlone(int firstNodeLevel) throws IOException {
+    @Test
+    void revocationCountsAFormerlySoleVoterThatItsNodeNeverSawAlone() throws IOException {
         propagators.forEach(CatalogPropagator::close);
         propagators.clear();
         receivers.clear();
@@ -142,8 +141,7 @@ class CatalogConfirmationTest {
         for (int nodeId : List.of(1, 2, 3)) {
             catalogs.update(editor -> {
                 editor.putNode(new NodeDefinition(nodeId, "localhost", 1, 2, 3, 4, "", false));
-                editor.registerFeatures(
-                        nodeId, nodeId == 1 ? new FeatureRange(1, firstNodeLevel) : FeatureRange.SUPPORTED);
+                editor.registerFeatures(nodeId, nodeId == 1 ? new FeatureRange(4, 4) : FeatureRange.SUPPORTED);
             });
         }
         long baseVersion = catalogs.getCatalog().version();
@@ -214,7 +212,7 @@ class CatalogConfirmationTest {
             }
             editor.createSource("shard", false, null);
         });
-        assertThat(kept.features().hasLevel3()).isTrue();
+
         String keptKey = copy.list("catalog/").getLast();
         byte[] keptContent = copy.get(keptKey);
         paused.update(editor -> editor.removeObject(kept.findSource("shard").id()));

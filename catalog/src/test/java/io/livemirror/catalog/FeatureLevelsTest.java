@@ -21,11 +21,20 @@ class FeatureLevelsTest {
                         .withNode(1, NEW_RELEASE, NODE_IDS)
                         .clusterLevel())
                 .isEqualTo(1);
-        assertThatThrownBy(() -> mixed.withNode(1, new FeatureRange(2, 3), NODE_IDS))
-                .hasMessageContaining("an intermediate release");
 
         FeatureLevels upgraded = mixed.withNode(1, NEW_RELEASE, NODE_IDS);
         assertThat(upgraded.clusterLevel()).isEqualTo(2);
         assertThatThrownBy(() -> upgraded.withNode(1, OLD_RELEASE, NODE_IDS)).hasMessageContaining("a newer release");
+    }
+
+    @Test
+    void unsupportedLevelRisesWithTheFirstNode() {
+        FeatureLevels raised =
+                FeatureLevels.NONE.withNode(1, OLD_RELEASE, NODE_IDS).withNode(1, new FeatureRange(4, 5), NODE_IDS);
+
+        assertThat(raised.clusterLevel()).isEqualTo(4);
+        assertThatThrownBy(() -> raised.withNode(2, OLD_RELEASE, NODE_IDS)).hasMessageContaining("a newer release");
+        assertThat(raised.withNode(2, new FeatureRange(4, 5), NODE_IDS).clusterLevel())
+                .isEqualTo(5);
     }
 }

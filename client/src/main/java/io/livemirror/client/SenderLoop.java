@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
@@ -49,8 +48,6 @@ final class SenderLoop implements SenderNetwork {
     private @Nullable String incarnationId;
     private DescribedHistory history = DescribedHistory.EMPTY;
     private volatile int clusterNumber;
-    /** The highest level that a node of the cluster has reported. */
-    private final AtomicInteger featureLevel = new AtomicInteger();
 
     private String lastConnectionError = "no leader";
 
@@ -109,7 +106,6 @@ final class SenderLoop implements SenderNetwork {
         if (!matchCluster(directory)) {
             clusterNumber = clusterNumber + 1;
             history = DescribedHistory.EMPTY;
-            featureLevel.set(0);
             incarnationId = directory.incarnationId();
         }
     }
@@ -128,11 +124,6 @@ final class SenderLoop implements SenderNetwork {
     void applyDirectory(IngestMessage.Directory directory) {
         advertisedAddresses.putAll(directory.addresses());
         connector.addServers(directory.addresses().values());
-        featureLevel.accumulateAndGet(directory.featureLevel(), Math::max);
-    }
-
-    int getFeatureLevel() {
-        return featureLevel.get();
     }
 
     void addReachedAddress(int nodeId, String address) {

@@ -53,12 +53,7 @@ final class SourceSender implements EpochSender.Listener {
         if (!loop.matchCluster(directory)) {
             throw createOtherClusterError();
         }
-        sender = new EpochSender(
-                directory.sourceId(),
-                new SecureRandom().nextLong() | 1,
-                directory.featureLevel() >= 3 ? senderKind : SenderKind.UNSPECIFIED,
-                loop,
-                this);
+        sender = new EpochSender(directory.sourceId(), new SecureRandom().nextLong() | 1, senderKind, loop, this);
     }
 
     private SourceSender(SourceSender previous) {
@@ -90,10 +85,6 @@ final class SourceSender implements EpochSender.Listener {
         close();
         loop.getConnector().rotateServers();
         return new SourceSender(this);
-    }
-
-    int getFeatureLevel() {
-        return loop.getFeatureLevel();
     }
 
     long getSavedSequence() {

@@ -16,7 +16,7 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
     private long acceptedMicros = Long.MIN_VALUE;
 
     SourceWriter(SourceSender sender) {
-        super(sender.getSavedSequence(), sender::getFeatureLevel, sender::enqueueBatch);
+        super(sender.getSavedSequence(), sender::enqueueBatch);
         this.sender = sender;
     }
 

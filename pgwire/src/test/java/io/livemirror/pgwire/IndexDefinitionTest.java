@@ -15,8 +15,7 @@ class IndexDefinitionTest extends ServerTestBase {
 
     @BeforeEach
     void createIndexes() throws IOException {
-        assertThat(client.queryError("CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX ON t (id)"))
-                .contains("feature level 3");
+
         server.catalogService.update(editor -> editor.registerFeatures(1, FeatureRange.SUPPORTED));
         client.queryRows("""
             CREATE TABLE parcel (id integer PRIMARY KEY, code varchar(8), hub integer, note json);

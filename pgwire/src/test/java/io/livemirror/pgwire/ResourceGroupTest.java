@@ -19,7 +19,7 @@ class ResourceGroupTest extends ServerTestBase {
 
     @BeforeEach
     void createGroup() throws IOException {
-        assertThat(client.queryError("CREATE RESOURCE GROUP adhoc")).contains("feature level 3");
+
         server.catalogService.update(editor -> editor.registerFeatures(1, FeatureRange.SUPPORTED));
         client.queryRows("""
             CREATE RESOURCE GROUP adhoc WITH (cpu_weight = 10, memory_percent = 30, max_running_queries = 1, max_execution_time = '10min');

@@ -59,9 +59,7 @@ class TableFileTest {
         server = new TestServer(directory, faulty);
         client = server.connect();
         other = server.connect();
-        assertThat(client.queryError("CREATE TABLE t AS SELECT 1"))
-                .startsWith("55000")
-                .contains("feature level 3");
+
         server.catalogService.update(editor -> editor.registerFeatures(1, FeatureRange.SUPPORTED));
         client.queryRows("CREATE SCHEMA AUTHORIZATION livemirror; CREATE TABLE t (id int); CREATE TABLE u (id int)");
     }

@@ -6,7 +6,6 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.definition.ddl.TableEditor;
 import io.livemirror.definition.relation.ViewBindings;
-import io.livemirror.protocol.transport.FeatureRange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -41,12 +40,8 @@ class ViewMeaningTest extends ServerTestBase {
                 CREATE TABLE nodes (node_id int PRIMARY KEY)""");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void alterTableFailsOrKeepsThePlan(boolean hasLevel2) throws IOException {
-        if (hasLevel2) {
-            raiseFeatureLevel();
-        }
+    @Test
+    void alterTableFailsOrKeepsThePlan() throws IOException {
         for (Map.Entry<String, String> capture : CAPTURES.entrySet()) {
             client.queryRows("BEGIN; CREATE VIEW report AS " + capture.getKey());
             List<String> expectedPlan = explainView();
@@ -62,12 +57,8 @@ class ViewMeaningTest extends ServerTestBase {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void harmlessChangesAreAccepted(boolean hasLevel2) throws IOException {
-        if (hasLevel2) {
-            raiseFeatureLevel();
-        }
+    @Test
+    void harmlessChangesAreAccepted() throws IOException {
         client.queryRows("""
                 CREATE VIEW report AS SELECT id FROM (SELECT * FROM parcel) p WHERE grams > 5 AND status = 'stuck'
                     AND EXISTS (SELECT * FROM scan WHERE parcel_id = id);
@@ -79,7 +70,6 @@ class ViewMeaningTest extends ServerTestBase {
 
     @Test
     void droppedColumnFailsOnlyTheQueriesThatNeedIt() throws IOException {
-        raiseFeatureLevel();
         client.queryRows("CREATE VIEW report AS TABLE parcel; CREATE VIEW outer_report AS SELECT status FROM report");
         alterParcel(table -> table.dropColumn("status"));
         alterParcel(table -> table.addColumn(new ColumnSchema(0, "status", DataType.TEXT, true, null)));
@@ -97,7 +87,6 @@ class ViewMeaningTest extends ServerTestBase {
 
     @Test
     void viewFollowsRenames() throws IOException {
-        raiseFeatureLevel();
         client.queryRows("CREATE VIEW report AS SELECT grams FROM parcel");
         alterParcel(table -> {
             table.renameColumn("grams", "weight");
@@ -110,7 +99,6 @@ class ViewMeaningTest extends ServerTestBase {
 
     @Test
     void newTypeFailsOnlyAViewThatComputesWithIt() throws IOException {
-        raiseFeatureLevel();
         client.queryRows("""
                 CREATE VIEW plain AS SELECT grams FROM parcel; CREATE VIEW halves AS SELECT grams / 2 FROM plain;
                 CREATE VIEW heaviest AS SELECT (SELECT max(grams / 1000) FROM parcel)""");
@@ -121,12 +109,8 @@ class ViewMeaningTest extends ServerTestBase {
         assertThat(client.queryError("TABLE heaviest")).startsWith("55000");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void widerColumnKeepsTheCollationOrIsRefused(boolean hasLevel2) throws IOException {
-        if (hasLevel2) {
-            raiseFeatureLevel();
-        }
+    @Test
+    void widerColumnKeepsTheCollation() throws IOException {
         client.queryRows("""
                 ALTER TABLE parcel ADD name varchar(20) COLLATE "de-x-icu";
                 CREATE VIEW report AS SELECT coalesce(name, 'adler') < 'B' FROM (SELECT) one LEFT JOIN parcel ON true""");
@@ -135,7 +119,7 @@ class ViewMeaningTest extends ServerTestBase {
         String reply = client.runQuery("ALTER TABLE parcel ALTER name TYPE varchar(50)")
                 .getFirst();
 
-        assertThat(reply.startsWith("E 2BP01")).isEqualTo(!hasLevel2);
+        assertThat(reply).doesNotStartWith("E ");
         assertThat(client.queryRows("TABLE report")).containsExactly("t");
     }
 
@@ -148,7 +132,6 @@ class ViewMeaningTest extends ServerTestBase {
                 "SELECT (SELECT sqrt(sum(grams)) FROM plain)::text"
             })
     void widerIntegerFailsOnlyAViewWhoseResultDependsOnTheWidth(String query) throws IOException {
-        raiseFeatureLevel();
         client.queryRows("""
                 CREATE VIEW plain AS SELECT grams FROM parcel;
                 CREATE VIEW harmless AS SELECT sum(grams / 2) > 5 AS is_heavy, max(sqrt(grams)) FROM plain;
@@ -165,7 +148,6 @@ class ViewMeaningTest extends ServerTestBase {
 
     @Test
     void timeConstantsKeepTheirValues() throws IOException {
-        raiseFeatureLevel();
         client.queryRows("""
                 SET TimeZone = 'Asia/Tokyo';
                 CREATE VIEW report AS SELECT timestamptz '2027-01-01 00:00' AS direct,
@@ -184,9 +166,8 @@ class ViewMeaningTest extends ServerTestBase {
                 CREATE VIEW report AS SELECT grams FROM parcel; CREATE VIEW everything AS TABLE parcel;
                 CREATE VIEW outer_report AS SELECT r.grams, count(*) FROM report r, system.nodes GROUP BY 1;
                 CREATE VIEW broken AS SELECT status FROM parcel""");
-        assertThat(server.getCatalogService().getCatalog().views().values()).allMatch(view -> view.binding() == null);
+        removeBindings();
         alterParcel(table -> table.dropColumn("status"));
-        raiseFeatureLevel();
         server.getCatalogService().update(ViewBindings::bindStoredViews);
         alterParcel(table -> {
             table.renameColumn("grams", "weight");
@@ -204,7 +185,7 @@ class ViewMeaningTest extends ServerTestBase {
                 CREATE VIEW zoned AS SELECT timestamptz '2027-01-01 00:00' AS at;
                 CREATE VIEW created AS SELECT date 'today' AS at;
                 CREATE VIEW known AS SELECT timestamptz '2027-01-01 00:00+09' AS at, date '2027-01-02' AS day""");
-        raiseFeatureLevel();
+        removeBindings();
         server.getCatalogService().update(ViewBindings::bindStoredViews);
 
         assertThat(client.queryError("TABLE zoned")).startsWith("55000").contains("CREATE OR REPLACE VIEW");
@@ -219,7 +200,6 @@ class ViewMeaningTest extends ServerTestBase {
 
     @Test
     void regclassConstantKeepsItsRelation() throws IOException {
-        raiseFeatureLevel();
         client.queryRows("""
                 CREATE SCHEMA archive; CREATE TABLE archive.parcel (archive_id int PRIMARY KEY);
                 CREATE VIEW report AS SELECT attname, '1259'::regclass FROM pg_attribute WHERE attrelid = 'parcel'::regclass AND attnum = 1""");
@@ -233,8 +213,11 @@ class ViewMeaningTest extends ServerTestBase {
         return client.queryRows("EXPLAIN TABLE report");
     }
 
-    private void raiseFeatureLevel() {
-        server.getCatalogService().update(editor -> editor.registerFeatures(1, FeatureRange.SUPPORTED));
+    /** Makes the views those of release 0.3.0. */
+    private void removeBindings() {
+        server.getCatalogService()
+                .update(editor ->
+                        editor.getCatalog().views().values().forEach(view -> editor.putView(view.withBinding(null))));
     }
 
     private void alterParcel(Consumer<TableEditor> change) {

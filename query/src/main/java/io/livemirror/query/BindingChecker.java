@@ -52,15 +52,6 @@ public final class BindingChecker {
     }
 
     static void checkScans(QueryRequest request, QuerySnapshot snapshot) {
-        if (!request.catalog().features().hasLevel3()) {
-            PlanNodes.visitNodes(request.plan(), node -> {
-                if (node instanceof TableScan scan && scan.sample() != null) {
-                    throw new LivemirrorException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "TABLESAMPLE needs feature level 3; upgrade every node first");
-                }
-            });
-        }
         listScans(request).forEach(scan -> checkScan(scan, request.catalog(), snapshot));
     }
 

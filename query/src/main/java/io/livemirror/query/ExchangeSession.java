@@ -40,7 +40,6 @@ final class ExchangeSession implements StageNetwork, AutoCloseable {
     private final QueryTask task;
     private final List<Integer> nodeIds;
     private final int localIndex;
-    private final boolean namesExchanges;
     private final Map<Integer, ExchangeLink> links = new HashMap<>();
     private final ExchangeInbox inbox;
     private final Map<BatchKey, ByteBuffer> incompleteBatches = new ConcurrentHashMap<>();
@@ -54,7 +53,6 @@ final class ExchangeSession implements StageNetwork, AutoCloseable {
     ExchangeSession(Transport transport, Fragment.Stage stage, QueryTask task, OperatorContext context) {
         this.task = task;
         nodeIds = stage.nodeIds();
-        namesExchanges = stage.hasLevel4();
         localIndex = nodeIds.indexOf(transport.getLocalNodeId());
         inbox = new ExchangeInbox(context);
         long preferredBytes = Math.min(
@@ -76,7 +74,7 @@ final class ExchangeSession implements StageNetwork, AutoCloseable {
 
     @Override
     public ExchangePeers getPeers(int exchangeIndex) {
-        int idPrefix = namesExchanges ? (exchangeIndex << STREAM_INDEX_BITS) & Integer.MAX_VALUE : 0;
+        int idPrefix = (exchangeIndex << STREAM_INDEX_BITS) & Integer.MAX_VALUE;
         return new ExchangePeers() {
             @Override
             public int getNodeCount() {

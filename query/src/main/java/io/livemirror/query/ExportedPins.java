@@ -173,7 +173,7 @@ final class ExportedPins {
     private static @Nullable ByteBuffer encodeColumn(Part part, int columnId) throws IOException {
         BoundedOutput output = new BoundedOutput();
         output.write(new byte[Integer.BYTES]);
-        DataFileWriter writer = new DataFileWriter(output, part.rowCount, null, false);
+        DataFileWriter writer = new DataFileWriter(output, part.rowCount, null);
         try (RowGroupReader reader = part.view.openReader()) {
             EncodedColumn column = reader.findColumn(columnId);
             if (column != null) {

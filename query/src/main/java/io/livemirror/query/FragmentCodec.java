@@ -37,16 +37,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The form in which a fragment is sent: a version byte, then length-prefixed parts. They are a {@link Header} in Smile,
- * the batches of each broadcast followed by an empty part, one batch per runtime filter, and the stage, which ends with a further byte at
- * feature level 4. The header has nothing that changes from run to run, so that it can be cached.
+ * the batches of each broadcast followed by an empty part, one batch per runtime filter, and the stage, which ends with a zero byte that
+ * release 0.6.0 needs. The header has nothing that changes from run to run, so that it can be cached.
  *
- * <p>Version 2, which needs feature level 3, is for a plan that runs with other literals than before. Its header has a {@link PlanTemplate},
+ * <p>Version 2 is for a plan that runs with other literals than before. Its header has a {@link PlanTemplate},
  * follows its own digest, and precedes the template's arguments.
  */
 final class FragmentCodec {
@@ -75,7 +74,6 @@ final class FragmentCodec {
     private final HeaderCache<Integer, EncodedHeader> encodedHeaders = new HeaderCache<>();
     private final HeaderCache<Integer, EncodedHeader> encodedTemplates = new HeaderCache<>();
     private final HeaderCache<UUID, Header> cachedHeaders = new HeaderCache<>();
-    private final BooleanSupplier hasLevel3;
 
     /** A fragment without its rows, and the settings of its query. */
     record Header(
@@ -106,10 +104,6 @@ final class FragmentCodec {
 
     private record EncodedHeader(Header header, byte[] content, UUID digest, Set<Integer> cachingNodeIds) {}
 
-    FragmentCodec(BooleanSupplier hasLevel3) {
-        this.hasLevel3 = hasLevel3;
-    }
-
     FragmentRequest encodeRequest(Gather gather, Fragment fragment, QueryRuntime runtime, MemoryReservation memory) {
         List<Integer> broadcasts = new ArrayList<>();
         List<byte[]> parts = new ArrayList<>();
@@ -130,7 +124,7 @@ final class FragmentCodec {
         Fragment.Stage stage = fragment.stage();
         if (stage != null) {
             ByteBuffer part = ByteBuffer.allocate(
-                    Long.BYTES + Integer.BYTES * stage.nodeIds().size() + (stage.hasLevel4() ? 1 : 0));
+                    Long.BYTES + Integer.BYTES * stage.nodeIds().size() + 1);
             part.putLong(stage.id());
             stage.nodeIds().forEach(part::putInt);
             parts.add(part.array());
@@ -147,9 +141,8 @@ final class FragmentCodec {
                 runtime.isAggregateCacheEnabled(),
                 runtime.counters() != null);
         EncodedHeader previous = encodedHeaders.findValue(System.identityHashCode(gather));
-        PlanTemplate template = hasLevel3.getAsBoolean() && previous != null && !previous.header.equals(fields)
-                ? PlanTemplate.create(fields.plan)
-                : null;
+        PlanTemplate template =
+                previous != null && !previous.header.equals(fields) ? PlanTemplate.create(fields.plan) : null;
         EncodedHeader header = template == null
                 ? encodeHeader(encodedHeaders, gather, fields)
                 : encodeHeader(encodedTemplates, gather, fields.withPlan(template.plan()));
@@ -276,8 +269,7 @@ final class FragmentCodec {
                 stageId,
                 Stream.generate(part::getInt)
                         .limit(part.remaining() / Integer.BYTES)
-                        .toList(),
-                part.hasRemaining());
+                        .toList());
     }
 
     /** Returns the length-prefixed part at the position of {@code buffer}, and moves past it. */

@@ -68,9 +68,7 @@ final class FragmentWorker {
         byte flags = message.get();
         int requestLength = message.getInt();
         QueryTask task = node.scheduler()
-                .createTask(
-                        (flags & MessageType.FRESHNESS_LIMIT_FLAG) != 0,
-                        (flags & MessageType.OWNER_FLAG) != 0 ? QueryOwner.readFrom(message) : QueryOwner.SYSTEM);
+                .createTask((flags & MessageType.FRESHNESS_LIMIT_FLAG) != 0, QueryOwner.readFrom(message));
         task.setGatewayNodeId(gatewayNodeId);
         task.setExpectedCost(
                 TimeUnit.MILLISECONDS.toNanos(1L << (Byte.toUnsignedInt(flags) >>> MessageType.COST_SHIFT) >>> 1));
@@ -131,9 +129,7 @@ final class FragmentWorker {
         node.watermarks().getLocalScanCount().set((int) fragments.values().stream()
                 .filter(WorkerFragment::sampleIsScanning)
                 .count());
-        if (node.catalogs().getCatalog().features().hasLevel4()) {
-            fragments.values().forEach(WorkerFragment::reportCost);
-        }
+        fragments.values().forEach(WorkerFragment::reportCost);
         failFragmentsOnStalledDisk();
         failFragmentsOnStalledDownloads();
         for (WorkerFragment fragment : fragments.values()) {

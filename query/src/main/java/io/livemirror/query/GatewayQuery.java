@@ -507,11 +507,6 @@ final class GatewayQuery {
         }
 
         @Override
-        public boolean maySkipExchanges() {
-            return !request.catalog().features().hasLevel4();
-        }
-
-        @Override
         public List<String> listSourceNames() {
             return Objects.requireNonNull(query).snapshot().getSources().stream()
                     .map(SourceDefinition::name)

@@ -426,10 +426,7 @@ final class GatherExecution {
         List<Integer> nodeIds = List.copyOf(splitsByNode.keySet());
         fragment = fragment.withStage(
                 nodeIds.size() > 1
-                        ? new Fragment.Stage(
-                                ThreadLocalRandom.current().nextLong(),
-                                nodeIds,
-                                node.catalogs().getCatalog().features().hasLevel4())
+                        ? new Fragment.Stage(ThreadLocalRandom.current().nextLong(), nodeIds)
                         : null);
         encodedRequest = null;
         splitsByNode.forEach((nodeId, splits) -> stageAttempts.add(startRemotePart(nodeId, splits)));

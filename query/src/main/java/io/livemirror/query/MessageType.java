@@ -35,9 +35,9 @@ enum MessageType implements WireConstant {
      * worker that no longer has the request asks for that chunk.
      */
     START_CACHED(9),
-    /** To the gateway: another role waits for the fragment's memory, and 1 if its query may start again. Needs feature level 3. */
+    /** To the gateway: another role waits for the fragment's memory, and 1 if its query may start again. */
     RELEASE_REQUEST(10),
-    /** To the gateway: the CPU time of a running fragment so far, in nanoseconds, and the bytes that it holds, at each tick in which that time has grown. Needs feature level 4. */
+    /** To the gateway: the CPU time of a running fragment so far, in nanoseconds, and the bytes that it holds, at each tick in which that time has grown. */
     COST_REPORT(11),
     /** Between the nodes of the stage with this id: only the fields of an {@link ExchangeLink}. */
     EXCHANGE_STATUS(20),
@@ -58,7 +58,7 @@ enum MessageType implements WireConstant {
     PIN_REPLY(35),
     /** In its place, a {@link FragmentFailure}. */
     PIN_FAILURE(36),
-    /** To the {@link PermitCoordinator}: all permits of a gateway. Needs feature level 3. */
+    /** To the {@link PermitCoordinator}: all permits of a gateway. */
     PERMITS(40),
     /** To a gateway: the ids of its granted permits. */
     GRANTS(41);
@@ -73,7 +73,7 @@ enum MessageType implements WireConstant {
     /** The tag of a long row's batch, a number for the row, the length of the batch, and its next bytes. */
     static final int ROW_SLICE_TAG = -4;
 
-    /** Bits of the second byte of a {@link #START}. At feature level 3, the query's owner follows the length of the request. */
+    /** Bits of the second byte of a {@link #START}. The query's owner follows the length of the request, and release 0.6.0 needs its flag. */
     static final int FRESHNESS_LIMIT_FLAG = 1;
 
     static final int OWNER_FLAG = 2;

@@ -95,7 +95,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                         options.threadCount(), memory, options.spillSpace().getPool()),
                 memory,
                 new PinRegistry(transport.getLocalNodeId(), leases),
-                new FragmentCodec(() -> catalogs.getCatalog().features().hasLevel3()),
+                new FragmentCodec(),
                 new NodeCover(transport.getLocalNodeId()),
                 new CacheRefresher(stores, timer),
                 new DownloadMonitor(stores, catalogs));

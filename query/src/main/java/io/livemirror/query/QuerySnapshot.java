@@ -40,7 +40,7 @@ final class QuerySnapshot {
     private final ClusterWatermarks watermarks;
     private int referenceCount = 1;
     private int tickCount;
-    /** The only plan that reads this snapshot. Null for a transaction's, and below feature level 3. */
+    /** The only plan that reads this snapshot. Null for a transaction's. */
     private final @Nullable PlanNode plan;
     /** The part of {@link #lease} that is published, or null before it is taken. */
     private @Nullable SnapshotLease activeLease;
@@ -76,10 +76,8 @@ final class QuerySnapshot {
         }
         this.timestamps = timestamps;
         this.sources = sources;
-        plan = request.transactionSnapshot() == null
-                        && request.catalog().features().hasLevel3()
-                ? request.plan()
-                : null;
+        plan = request.transactionSnapshot() == null ? request.plan() : null;
+
         leases = node.pins().getLeases();
         watermarks = node.watermarks();
     }

@@ -92,7 +92,7 @@ final class RemoteFragment {
         return progress;
     }
 
-    void sendStart(FragmentAssignment assignment, boolean sendsOwner) {
+    void sendStart(FragmentAssignment assignment) {
         long costMillis = TimeUnit.NANOSECONDS.toMillis(group.getTask().getExpectedFragmentCostNanos());
         UUID cacheKey = request.cachingNodeIds().contains(nodeId) ? request.cacheKey() : null;
         ByteBuffer header = (cacheKey == null ? MessageType.START : MessageType.START_CACHED)
@@ -100,11 +100,9 @@ final class RemoteFragment {
                 .put((byte) (group.getTask().hasSmallInput() ? 1 : 0))
                 .put((byte) ((group.getTask().hasFreshnessLimit() ? MessageType.FRESHNESS_LIMIT_FLAG : 0)
                         | (Long.SIZE - Long.numberOfLeadingZeros(costMillis)) << MessageType.COST_SHIFT
-                        | (sendsOwner ? MessageType.OWNER_FLAG : 0)))
+                        | MessageType.OWNER_FLAG))
                 .putInt(request.content().limit());
-        if (sendsOwner) {
-            group.getTask().getOwner().writeTo(header);
-        }
+        group.getTask().getOwner().writeTo(header);
         ByteBuffer body = cacheKey == null
                 ? sliceChunk(0)
                 : ByteBuffer.allocate(2 * Long.BYTES)

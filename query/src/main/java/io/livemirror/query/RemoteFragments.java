@@ -67,7 +67,7 @@ final class RemoteFragments {
                 new RemoteFragment(node.transport(), nodeId, fragmentId, request, group, tickCount.get(), timeoutTicks);
         group.recordStart();
         fragments.put(fragmentId, fragment);
-        fragment.sendStart(assignment, node.catalogs().getCatalog().features().hasLevel3());
+        fragment.sendStart(assignment);
         return fragment;
     }
 

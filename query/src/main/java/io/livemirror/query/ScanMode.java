@@ -35,7 +35,6 @@ record ScanMode(boolean isLong, int stripedTableId) {
         boolean isMeasured = lastScannedRowCount != QueryCosts.UNKNOWN_ROW_COUNT;
         long stripeRowCount = request.stripeRowCount();
         if (stripeRowCount == 0
-                || !request.catalog().features().hasLevel3()
                 || ((isMeasured || isFresh)
                         && lastScannedRowCount / stripeRowCount
                                 < (isFresh ? MIN_FRESH_STRIPE_COUNT : MIN_STRIPE_COUNT))) {

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests stages: which rows move, and that each arrives once despite faults and a low memory limit. */
 final class ExchangeTest extends QueryTestBase {
@@ -140,12 +139,8 @@ final class ExchangeTest extends QueryTestBase {
     }
 
     /** Only where the upper join does not spill, its runtime filter empties the table of the lower one. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void joinThatSpillsOnOneNodeSkipsNoExchange(boolean hasLevel4) {
-        if (hasLevel4) {
-            cluster.raiseFeatureLevel();
-        }
+    @Test
+    void joinThatSpillsOnOneNodeSkipsNoExchange() {
         Exchange exchange = new Exchange(SCAN, ID, List.of(), 0, 0);
         Join lower = new Join(
                 filterIds(exchange, ComparisonOperator.GREATER, 0),
@@ -166,10 +161,7 @@ final class ExchangeTest extends QueryTestBase {
             reservation.resize(pool.getLimitBytes() / 4 * 3, "a test");
             QueryResult result = startQuery(stage);
             assertIdRange(result, 3 * ROW_COUNT);
-            assertThat(result.getStatistics()
-                            .getCounters(hasLevel4 ? upper : stage)
-                            .keySet())
-                    .anyMatch(name -> name.startsWith(hasLevel4 ? "Spill" : "Joins moved to the gateway"));
+            assertThat(result.getStatistics().getCounters(upper).keySet()).anyMatch(name -> name.startsWith("Spill"));
         }
     }
 
@@ -178,8 +170,8 @@ final class ExchangeTest extends QueryTestBase {
         QueryNode node = cluster.services.get(1).getNode();
         QueryTask task = node.scheduler().createTask(false);
         try (NodeContext context = CacheRefresher.createContext(node, task, ZoneOffset.UTC);
-                ExchangeSession session = new ExchangeSession(
-                        node.transport(), new Fragment.Stage(1, List.of(1, 2), true), task, context)) {
+                ExchangeSession session =
+                        new ExchangeSession(node.transport(), new Fragment.Stage(1, List.of(1, 2)), task, context)) {
             // The message is the first of its link, and ends stream 0 of exchange 0.
             session.onMessage(MessageType.EXCHANGE_END, 2, ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES));
             assertThatThrownBy(() -> session.getPeers(1).openStream()).hasMessageContaining("different exchanges");

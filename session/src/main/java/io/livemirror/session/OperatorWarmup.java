@@ -107,7 +107,7 @@ public final class OperatorWarmup implements AutoCloseable {
                 isOpen && busyPollCount < MAX_BUSY_POLL_COUNT && passIndex < PASS_COUNT;
                 isOpen = waitWhileOpen(POLL_INTERVAL)) {
             Catalog catalog = service.getCatalog();
-            if (catalog.features().hasLevel3() && !listLargeTables(catalog).isEmpty()) {
+            if (!listLargeTables(catalog).isEmpty()) {
                 boolean isIdle = taskCounter.getAsLong() == taskCount;
                 long maxQueryCount =
                         service.getMetrics().getQueryCount(QueryMetrics.Outcome.SUCCEEDED) + MAX_USER_QUERY_COUNT;

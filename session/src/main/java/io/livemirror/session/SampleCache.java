@@ -61,10 +61,7 @@ final class SampleCache {
             @Override
             public boolean maySample(TableSchema table) {
                 TableDefinition committed = catalog.tables().get(table.id());
-                return catalog.features().hasLevel3()
-                        && committed != null
-                        && committed.schema().version() == table.version()
-                        && isReadable.test(table);
+                return committed != null && committed.schema().version() == table.version() && isReadable.test(table);
             }
 
             @Override

@@ -28,7 +28,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -61,16 +60,7 @@ public final class SqlService implements AutoCloseable {
 
     public SqlService(SqlEnvironment environment) {
         this.environment = environment;
-        // The node that completes an upgrade raises the feature level just before this.
-        AtomicBoolean hasLevel2 = new AtomicBoolean(
-                environment.catalogService().getCatalog().features().hasLevel2());
         bindStoredViews(environment.catalogService());
-        // No node starts if the upgrade ends with a drain.
-        environment.catalogService().addListener(catalog -> {
-            if (catalog.features().hasLevel2() && !hasLevel2.getAndSet(true)) {
-                Thread.startVirtualThread(() -> bindStoredViews(environment.catalogService()));
-            }
-        });
         environment.catalogService().addListener(definitionHistory::addCatalog);
 
         registry = new SessionRegistry(environment.transport().getLocalNodeId(), environment.clock());

@@ -42,11 +42,6 @@ record VacuumCommand(SessionState state, QueryRunner queries) {
         if (scope.coversSources() && !state.getCurrentRole().administrator()) {
             throw Privileges.createDenial("VACUUM FULL of mirrored tables, which only a superuser can run");
         }
-        if (!catalog.features().hasLevel3()) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "VACUUM FULL needs feature level 3; upgrade every node first");
-        }
         if (scope.coversSources()) {
             try (TransactionSnapshot pin = state.service.environment.gateway().createTransactionSnapshot()) {
                 scope = scope.withTimestamp(queries.pinAllSources(pin));

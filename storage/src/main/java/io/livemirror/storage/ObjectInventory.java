@@ -59,7 +59,9 @@ public interface ObjectInventory {
      * Returns the newest checkpoint that has its own log position, from which replay can continue, or null.
      *
      * @param commitTimestampReader returns the timestamp of the last transaction at a position
+     * @param endName if it is not null, only earlier checkpoints count
      */
     @Nullable
-    StoredCheckpoint findResumableCheckpoint(ToLongFunction<byte[]> commitTimestampReader) throws IOException;
+    StoredCheckpoint findResumableCheckpoint(ToLongFunction<byte[]> commitTimestampReader, @Nullable ObjectName endName)
+            throws IOException;
 }

@@ -142,25 +142,10 @@ public interface SourceStore extends AutoCloseable {
     List<ObjectName> listDamagedObjects();
 
     /**
-     * Returns whether one of those has made a table unreadable. The store then uploads nothing unless it may {@linkplain #enableDeferral defer} the
-     * table, and only a restore after the repair brings the table back. Thread-safe.
+     * Returns whether one of those has made a table unreadable. Checkpoints then defer its changes, and only a restore
+     * after the repair brings it back. Thread-safe.
      */
     boolean hasUnreadableTable();
-
-    /**
-     * Lets checkpoints go on while a table is unreadable, by storing its changes for a later restore. Every node must have
-     * feature level 2. Thread-safe.
-     */
-    void enableDeferral();
-
-    /**
-     * Lets a file span frequent truncations, and a manifest omit old dropped tables. Release 0.3.0 would misread both.
-     * Thread-safe.
-     */
-    void enableFeatureLevel2();
-
-    /** Makes each manifest name its committed predecessors, which release 0.4.0 cannot read. Thread-safe. */
-    void enableFeatureLevel3();
 
     /** Reports damage that was found without this store. Thread-safe. */
     void recordDamage(UnreadableFileException error);

@@ -123,7 +123,9 @@ class CheckpointTest extends ReplicaPairTest {
     @Test
     void rebuildsACorruptIndexRun() throws IOException {
         loadTable();
-        corruptObject(".index");
+        String runKey = pair.objectStore.listKeys(".index").getLast();
+        // A restore reads only the metadata, at the end.
+        pair.objectStore.overwriteBytes(runKey, pair.objectStore.get(runKey).length - 40, 8);
         pair.follower.restartStore();
 
         pair.assertSnapshot(pair.updateKeys(IntStream.range(0, ROW_COUNT).filter(key -> key % 5 == 1)));
@@ -132,7 +134,6 @@ class CheckpointTest extends ReplicaPairTest {
 
     @Test
     void findsKeysWhosePageOfARunIsDamaged() throws IOException {
-        pair.replicas.forEach(replica -> replica.getStore().enableFeatureLevel3());
         loadTable();
         for (String key : pair.objectStore.listKeys(".index")) {
             pair.objectStore.overwriteBytes(key, 0, 64);
@@ -174,7 +175,8 @@ class CheckpointTest extends ReplicaPairTest {
         pair.uploader.claimUploads();
         pair.insertKeys(IntStream.range(ROW_COUNT, 2 * ROW_COUNT));
         long timestamp = pair.updateKeys(IntStream.range(0, 2 * ROW_COUNT).filter(index -> index % 5 == 1));
-        pair.finishDelayedWork();
+        // Later checkpoints would defer the table.
+        pair.finishWork(Duration.ofSeconds(5));
         try (SnapshotPin lost = pair.pinSnapshot(pair.uploader, timestamp);
                 SnapshotPin intact = pair.pinSnapshot(pair.follower, timestamp)) {
             assertThat(lost.findCorruption(TABLE_ID)).contains(key + " is corrupt", "restore that object");
@@ -196,7 +198,7 @@ class CheckpointTest extends ReplicaPairTest {
         loadTable();
         for (String key : pair.objectStore.listKeys(".flush")) {
             byte[] content = pair.objectStore.get(key).clone();
-            Arrays.fill(content, 0, content.length / 2, (byte) 1);
+            Arrays.fill(content, 0, content.length * 3 / 4, (byte) 1);
             pair.objectStore.put(key, MemorySegment.ofArray(content));
         }
         pair.follower.restartStore();
@@ -262,7 +264,8 @@ class CheckpointTest extends ReplicaPairTest {
         pair.replicas.forEach(TestReplica::restartStore);
         pair.uploader.claimUploads();
         pair.insertKeys(IntStream.range(ROW_COUNT, 2 * ROW_COUNT));
-        pair.finishDelayedWork();
+        // Later checkpoints would defer the table.
+        pair.finishWork(Duration.ofSeconds(5));
         assertThat(pair.uploader.startCheckpoint()).isFalse();
         assertThat(pair.objectStore.listKeys("")).isEqualTo(keys);
 

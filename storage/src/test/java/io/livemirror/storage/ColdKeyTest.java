@@ -34,7 +34,6 @@ class ColdKeyTest {
     @BeforeEach
     void loadTable(@TempDir Path directory) {
         pair = new ReplicaPair(directory, 16 << 20);
-        pair.uploader.getStore().enableFeatureLevel3();
         pair.source.defineTable(SCHEMA);
         pair.commitChanges(() -> IntStream.range(0, ROW_COUNT)
                 .forEach(key -> pair.source.insertRow(SCHEMA.id(), createRow(key, "old"))));

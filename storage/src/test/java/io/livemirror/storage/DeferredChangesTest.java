@@ -260,7 +260,6 @@ class DeferredChangesTest extends ReplicaPairTest {
     }
 
     private static void waitForDeferral(TestReplica replica) {
-        replica.getStore().enableDeferral();
         replica.finishWork(Duration.ZERO);
         replica.finishWork(Duration.ofSeconds(10));
     }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +80,9 @@ class FileSizeTest extends ReplicaPairTest {
         List<Long> timestamps = new ArrayList<>();
         for (int round = 0; round < 128; round++) {
             int firstKey = round * 10;
+            // The truncations of one minute would share a file.
+            source.beginTransaction(TimeUnit.MINUTES.toMicros(1));
+            source.commitTransaction();
             timestamps.add(pair.commitChanges(() -> {
                 source.truncateTable(TABLE_ID);
                 IntStream.range(firstKey, firstKey + 10)

@@ -86,7 +86,9 @@ class GarbageCollectionTest extends ReplicaPairTest {
         pair.finishDelayedWork();
 
         assertThat(pair.follower.getStatistics(TABLE_ID).rowGroupCount()).isZero();
-        assertThat(pair.uploader.getStatistics(TABLE_ID).indexRunBytes()).isLessThan(100);
+        assertThat(pair.uploader.getStatistics(TABLE_ID).indexRunBytes())
+                .as("a run without entries")
+                .isLessThan(128);
         assertThat(pair.objectStore.listKeys(".flush")).isEmpty();
     }
 

@@ -59,7 +59,7 @@ class KeyEqualityTest extends ReplicaPairTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void raisesTheVersionsOfListingsAndRunsOnlyForKeysComparedByValue(boolean comparesByValue) throws IOException {
+    void raisesTheVersionOfListingsOnlyForKeysComparedByValue(boolean comparesByValue) throws IOException {
         source.defineTable(comparesByValue ? BY_BYTES.withKeysComparedByValue() : BY_BYTES);
         pair.commitChanges(() -> {
             insertRow("Ann", "old");
@@ -68,17 +68,14 @@ class KeyEqualityTest extends ReplicaPairTest {
         pair.finishDelayedWork();
         pair.commitCheckpoint();
 
-        for (String suffix : List.of(".listing", ".index", ".checkpoint")) {
-            assertThat(pair.objectStore.listKeys(suffix)).isNotEmpty();
-            for (String key : pair.objectStore.listKeys(suffix)) {
-                byte[] content = pair.objectStore.get(key);
-                int versionOffset = content.length - 2 * Integer.BYTES;
-                assertThat(content[versionOffset]).as(key).isEqualTo((byte)
-                        (comparesByValue && !suffix.equals(".checkpoint") ? 3 : 2));
-                // Builds before release 0.4.0 wrote the same content as version 2.
-                content[versionOffset] = 2;
-                pair.objectStore.put(key, MemorySegment.ofArray(content));
-            }
+        assertThat(pair.objectStore.listKeys(".listing")).isNotEmpty();
+        for (String key : pair.objectStore.listKeys(".listing")) {
+            byte[] content = pair.objectStore.get(key);
+            int versionOffset = content.length - 2 * Integer.BYTES;
+            assertThat(content[versionOffset]).as(key).isEqualTo((byte) (comparesByValue ? 3 : 2));
+            // Builds before release 0.4.0 wrote the same content as version 2.
+            content[versionOffset] = 2;
+            pair.objectStore.put(key, MemorySegment.ofArray(content));
         }
         pair.follower.restartStore();
         pair.commitChanges(() -> insertRow(comparesByValue ? "ANN" : "Ann", "new"));

@@ -49,7 +49,7 @@ class ModelBasedTest {
     private boolean isHorizonStalled;
     private int prefetchDistance;
     private boolean truncatesOften;
-    private boolean reachesFeatureLevel3;
+
     private int keyHashBits = 5;
 
     private record HeldPin(SnapshotPin pin, List<TableSchema> schemas) {}
@@ -90,11 +90,11 @@ class ModelBasedTest {
         matchesOracleAtEveryReadableSnapshot(seed);
     }
 
-    /** Runs of both formats are merged, with and without inline keys. With wider hashes, prefetch settles most keys. */
+    /** Runs are merged, with and without inline keys. With wider hashes, prefetch settles most keys. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesOracleWithInlineKeys(long seed) {
-        reachesFeatureLevel3 = true;
+
         keyHashBits = seed % 2 == 0 ? 5 : 10;
         prefetchDistance = seed % 3 == 0 ? 0 : 40;
         truncatesOften = seed % 5 == 4;
@@ -115,12 +115,7 @@ class ModelBasedTest {
     }
 
     private void runStep(TestReplica replica) {
-        if (truncatesOften && random.nextInt(200) == 0) {
-            replica.getStore().enableFeatureLevel2();
-        }
-        if (reachesFeatureLevel3 && random.nextInt(200) == 0) {
-            replica.getStore().enableFeatureLevel3();
-        }
+
         int choice = random.nextInt(1000);
         if (choice < 150) {
             changes.writeTransaction();

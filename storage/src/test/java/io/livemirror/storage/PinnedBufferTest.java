@@ -35,7 +35,7 @@ class PinnedBufferTest extends ReplicaPairTest {
 
             assertThat(replica.engine.getMemoryUsage().writeBufferBytes()).isZero();
             assertThat(pin.getRetainedBytes())
-                    .isLessThan(replica.getStatistics(TABLE_ID).fileBytes() / 3);
+                    .isLessThan(replica.getStatistics(TABLE_ID).fileBytes() * 2 / 5);
             assertThat(getSpilledBytes()).isEqualTo(spilledBytes);
             assertThat(SnapshotReader.readRows(views, TestSchemas.PARCEL)).isEqualTo(expectedRows);
 

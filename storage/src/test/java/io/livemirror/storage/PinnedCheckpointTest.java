@@ -134,7 +134,6 @@ class PinnedCheckpointTest extends ReplicaPairTest {
     @ValueSource(booleans = {false, true})
     void restartedNodeIgnoresAnUncommittedManifest(boolean hasLaterCommit, @TempDir Path nodeDirectory)
             throws IOException {
-        pair.uploader.getStore().enableFeatureLevel3();
         long timestamp = completeCheckpointAfterRelease();
         if (hasLaterCommit) {
             replaceCheckpoints();
@@ -164,20 +163,17 @@ class PinnedCheckpointTest extends ReplicaPairTest {
     }
 
     @Test
-    void manifestNamesItsStoredPredecessorsFromFeatureLevel3() throws IOException {
+    void manifestNamesItsStoredPredecessors() throws IOException {
         long timestamp = pair.insertKeys(IntStream.range(0, 100));
         pair.uploader.pinnedTimestamps = new long[] {timestamp};
         pair.commitCheckpoint();
-        replaceCheckpoints();
-        assertThat(readCommittedManifest()).doesNotContain("predecessors").endsWith("\2\0\0\0LMSO");
-
-        pair.uploader.getStore().enableFeatureLevel3();
+        String pinnedName = getCommittedName();
         replaceCheckpoints();
         String previousName = getCommittedName();
         pair.commitCheckpoint();
 
         assertThat(readCommittedManifest())
-                .contains("\"names\":[\"" + previousName + "\"]")
+                .contains("\"names\":[\"" + pinnedName + "\",\"" + previousName + "\"]")
                 .endsWith("\4\0\0\0LMSO");
         pair.follower.restartStore();
         assertPinnedSnapshot(timestamp);

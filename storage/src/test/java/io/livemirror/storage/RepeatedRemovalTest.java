@@ -15,8 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A drop or a truncation does not copy the records of all earlier ones. */
 class RepeatedRemovalTest extends ReplicaPairTest {
@@ -59,7 +57,6 @@ class RepeatedRemovalTest extends ReplicaPairTest {
 
     @Test
     void frequentTruncationsShareFilesWhileTheHorizonStandsStill() {
-        pair.replicas.forEach(replica -> replica.getStore().enableFeatureLevel2());
         List<Long> timestamps = refillTable(2000);
         pair.commitCheckpoint();
         pair.follower.restartStore();
@@ -69,10 +66,8 @@ class RepeatedRemovalTest extends ReplicaPairTest {
         IntStream.range(0, 20).forEach(index -> pair.assertSnapshot(timestamps.get(index * 101)));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void replicasWithDifferentFloorsHaveTheSameRows(int replicaIndex) {
-        pair.replicas.get(replicaIndex).getStore().enableFeatureLevel2();
+    @Test
+    void replicasHaveTheSameRowsAfterFrequentTruncations() {
         List<Long> timestamps = refillTable(20);
         pair.commitCheckpoint();
         pair.finishWork(Duration.ofSeconds(1));
@@ -89,7 +84,6 @@ class RepeatedRemovalTest extends ReplicaPairTest {
 
     @Test
     void listingsDoNotGrowWithReloadsInsideTransactions() throws IOException {
-        pair.replicas.forEach(replica -> replica.getStore().enableFeatureLevel2());
         List<Long> timestamps = IntStream.range(0, 2000)
                 .mapToObj(key -> pair.commitChanges(() -> {
                     source.beginLoad(TABLE_ID);
@@ -119,7 +113,6 @@ class RepeatedRemovalTest extends ReplicaPairTest {
 
     @Test
     void manifestsDoNotGrowWithDroppedTables() throws IOException {
-        pair.replicas.forEach(replica -> replica.getStore().enableFeatureLevel2());
         int emptyTableId = FIRST_DROPPED_ID - 1;
         int endTableId = FIRST_DROPPED_ID + 1000;
         source.defineTable(TestSchemas.createSchema(emptyTableId, DataType.BIGINT));

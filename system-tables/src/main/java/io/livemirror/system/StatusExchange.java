@@ -104,13 +104,11 @@ public final class StatusExchange {
                 catalogService.getCatalog().nodes().keySet(), new Request(Topic.STORES, null, null, true));
     }
 
-    /** Returns the segments by node id. Below feature level 3 it asks only this node. */
+    /** Returns the segments by node id.  */
     Map<Integer, List<QueryHistory.Segment>> listHistorySegments() {
         Catalog catalog = catalogService.getCatalog();
         Map<Integer, List<QueryHistory.Segment>> segments = new TreeMap<>();
-        collectReports(
-                        catalog.features().hasLevel3() ? catalog.nodes().keySet() : List.of(transport.getLocalNodeId()),
-                        new Request(Topic.HISTORY, null, null, false))
+        collectReports(catalog.nodes().keySet(), new Request(Topic.HISTORY, null, null, false))
                 .forEach((nodeId, report) -> segments.put(
                         nodeId, Objects.requireNonNull(report.history()).segments()));
         return segments;

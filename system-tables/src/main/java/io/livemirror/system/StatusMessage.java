@@ -22,9 +22,7 @@ record StatusMessage(
         SESSIONS,
         PINS,
         SIGNAL,
-        /** Only at feature level 3. */
         INDEXES,
-        /** Needs feature level 3. */
         HISTORY,
         /** Needs feature level 5. */
         TASKS

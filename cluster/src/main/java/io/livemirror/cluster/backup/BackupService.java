@@ -48,9 +48,6 @@ public final class BackupService implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
 
-    /** A response embeds the catalog and the named snapshots for release 0.5.0, which reads no longer string, only up to this size. */
-    private static final int MAX_EMBEDDED_BYTES = 14_000_000;
-
     private static final Duration HORIZON_HOLD = Duration.ofSeconds(15);
     /** How long a backup looks for a cut at which every table is valid. */
     private static final Duration VALID_SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
@@ -106,8 +103,7 @@ public final class BackupService implements AutoCloseable {
         this.catalogs = catalogs;
         this.objectStore = objectStore;
         this.storage = storage;
-        holds = new CheckpointHolds(
-                objectStore, calls.getLocalNodeId(), () -> catalogs.getCatalog().features());
+        holds = new CheckpointHolds(objectStore, calls.getLocalNodeId());
         queries = calls.addEndpoint(
                 CheckpointQuery.class,
                 CheckpointReports.class,
@@ -148,19 +144,17 @@ public final class BackupService implements AutoCloseable {
         Map<String, byte[]> pendingObjects =
                 new SnapshotDefinitions(new SnapshotObjects(objectStore)).prepareBackup(editor, catalogs);
         byte[] encodedCatalog = CatalogStore.encodeCatalog(editor.getCatalog());
-        SnapshotContents snapshots =
-                tryHoldSnapshots(backupId, backup.snapshots, catalog, MAX_EMBEDDED_BYTES - encodedCatalog.length);
+        SnapshotContents snapshots = tryHoldSnapshots(backupId, backup.snapshots, catalog);
         if (snapshots == null) {
             return new BackupProgress(null, "named snapshots keep being dropped");
         }
-        Map<String, byte[]> embeddedObjects = snapshots.embeddedObjects();
         BackupManifest manifest = new BackupManifest(
                 catalog.identity().incarnationId(),
-                embeddedObjects == null ? new byte[0] : encodedCatalog,
+                new byte[0],
                 backup.selection.computeCutMicros(catalog),
                 backup.selection.listSourceCuts(),
-                readSmallObjects(catalog, embeddedObjects == null ? Map.of() : embeddedObjects, pendingObjects),
-                embeddedObjects == null ? List.copyOf(snapshots.keys()) : List.of());
+                readSmallObjects(catalog, pendingObjects),
+                List.copyOf(snapshots.keys()));
         if (!catalogs.refresh().sources().equals(catalog.sources())) {
             return new BackupProgress(null, "the sources keep changing");
         }
@@ -245,15 +239,14 @@ public final class BackupService implements AutoCloseable {
     }
 
     /** Holds the ready {@code snapshots} that {@code catalog} has, and returns their objects, or null if one was dropped first. */
-    private @Nullable SnapshotContents tryHoldSnapshots(
-            UUID backupId, List<NamedSnapshot> snapshots, Catalog catalog, long maxEmbeddedBytes) throws IOException {
+    private @Nullable SnapshotContents tryHoldSnapshots(UUID backupId, List<NamedSnapshot> snapshots, Catalog catalog)
+            throws IOException {
         List<NamedSnapshot> included = snapshots.stream()
                 .filter(snapshot ->
                         snapshot.state() == NamedSnapshot.State.READY && hasSnapshots(catalog, List.of(snapshot)))
                 .toList();
         try {
-            SnapshotContents contents = SnapshotContents.readContents(
-                    new ObjectRoots(storage), included, catalog.features(), maxEmbeddedBytes);
+            SnapshotContents contents = SnapshotContents.readContents(new ObjectRoots(storage), included);
             contents.writeHolds(holds, backupId);
             return hasSnapshots(catalogs.refresh(), included) ? contents : null;
         } catch (NoSuchFileException | UnreadableFileException e) {
@@ -271,11 +264,9 @@ public final class BackupService implements AutoCloseable {
         });
     }
 
-    private Map<String, byte[]> readSmallObjects(
-            Catalog catalog, Map<String, byte[]> snapshotObjects, Map<String, byte[]> pendingObjects)
+    private Map<String, byte[]> readSmallObjects(Catalog catalog, Map<String, byte[]> pendingObjects)
             throws IOException {
-        Map<String, byte[]> objects = new TreeMap<>(snapshotObjects);
-        objects.putAll(pendingObjects);
+        Map<String, byte[]> objects = new TreeMap<>(pendingObjects);
         Set<String> saltKeys = StoredUrls.listSaltKeys(catalog);
         for (String prefix : BackupManifest.CONNECTOR_PREFIXES) {
             for (String key : objectStore.list(prefix)) {

@@ -1,19 +1,17 @@
 package io.livemirror.cluster.backup;
 
 import io.livemirror.catalog.Catalog;
-import io.livemirror.catalog.FeatureLevels;
 import io.livemirror.cluster.retention.Holds;
 import io.livemirror.objectstore.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The objects {@code holds/SOURCE_ID/NODE_ID-BACKUP_ID[.snapshots]}, the {@linkplain Holds holds} of a node's backups. */
-record CheckpointHolds(ObjectStore objectStore, int nodeId, Supplier<FeatureLevels> features) {
+record CheckpointHolds(ObjectStore objectStore, int nodeId) {
     private static final Pattern KEY_PATTERN = Pattern.compile(Holds.KEY_PREFIX + "\\d+/(\\d+)-(.+)");
 
     void writeHold(UUID backupId, int sourceId, List<String> keys) throws IOException {
@@ -26,7 +24,7 @@ record CheckpointHolds(ObjectStore objectStore, int nodeId, Supplier<FeatureLeve
     }
 
     private void writeObject(String name, int sourceId, List<String> keys) throws IOException {
-        new Holds(objectStore).writeHold(Holds.formatPrefix(sourceId) + nodeId + "-" + name, keys, features.get());
+        new Holds(objectStore).writeHold(Holds.formatPrefix(sourceId) + nodeId + "-" + name, keys);
     }
 
     /** Deletes the holds of this node's ended backups, and those of nodes that have left {@code catalog}. */

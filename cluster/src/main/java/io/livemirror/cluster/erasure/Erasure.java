@@ -3,7 +3,6 @@ package io.livemirror.cluster.erasure;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogService;
-import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.recovery.PeerCalls;
 import io.livemirror.cluster.source.ClusterWatermarks;
@@ -28,7 +27,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BinaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +45,7 @@ public final class Erasure {
 
     /**
      * @param cleanNames the highest {@link PurgeProgress#firstCleanName} of each source
-     * @param stagedTimestamps by source id, the timestamp up to which a staged source must erase; empty below feature level 4
+     * @param stagedTimestamps by source id, the timestamp up to which a staged source must erase
      */
     record Request(
             long id,
@@ -68,7 +66,7 @@ public final class Erasure {
      * One node's progress.
      *
      * @param erasedSourceIds the sources that it leads, and whose obsolete objects are deleted or held
-     * @param snapshotNames the snapshots that hold some; empty below feature level 4
+     * @param snapshotNames the snapshots that hold some
      */
     record Response(
             @Nullable String obstacle,
@@ -85,7 +83,7 @@ public final class Erasure {
         }
     }
 
-    /** Asks for the highest commit timestamp in each of a node's logs. Needs feature level 4. */
+    /** Asks for the highest commit timestamp in each of a node's logs. */
     record CommitQuery(long erasureId) {}
 
     record LastCommits(Map<Integer, Long> microsBySourceId) {}
@@ -136,9 +134,7 @@ public final class Erasure {
                         source.id(),
                         source.origin() != null && !source.finished() ? view.getClusterMicros() : Long.MIN_VALUE);
             }
-            if (catalog.features().hasLevel4()) {
-                unreportedNodeIds.addAll(catalog.nodes().keySet());
-            }
+            unreportedNodeIds.addAll(catalog.nodes().keySet());
         }
     }
 
@@ -182,8 +178,7 @@ public final class Erasure {
             if (obstacle != null) {
                 return obstacle;
             }
-            // A node of release 0.5.0 does not wait for its uploads.
-            uploads = catalog.features().hasLevel4() ? listUploads() : List.of();
+            uploads = listUploads();
             phase = Phase.LOCAL_COPIES;
             return "the nodes have yet to erase their logs and caches";
         }
@@ -255,7 +250,7 @@ public final class Erasure {
     }
 
     private Map<Integer, Long> selectStagedTimestamps(Catalog catalog) {
-        Map<Integer, Long> timestamps = new HashMap<>(catalog.features().hasLevel4() ? lastDeleteMicros : Map.of());
+        Map<Integer, Long> timestamps = new HashMap<>(lastDeleteMicros);
         timestamps
                 .keySet()
                 .retainAll(catalog.sources().values().stream()
@@ -279,12 +274,12 @@ public final class Erasure {
             }
         }
         boolean hasHeldObjects = responses.stream().anyMatch(Response::hasHeldObjects);
-        Stream<String> names = catalog.features().hasLevel4()
-                ? responses.stream().flatMap(response -> response.snapshotNames.stream())
-                : catalog.snapshots().stream()
-                        .filter(snapshot -> hasHeldObjects && snapshot.state() == NamedSnapshot.State.READY)
-                        .map(NamedSnapshot::name);
-        snapshotNames = names.distinct().sorted().map(name -> '"' + name + '"').toList();
+        snapshotNames = responses.stream()
+                .flatMap(response -> response.snapshotNames.stream())
+                .distinct()
+                .sorted()
+                .map(name -> '"' + name + '"')
+                .toList();
         if (hasHeldObjects && snapshotNames.isEmpty()) {
             return "a running backup or a new named snapshot holds replaced files";
         }

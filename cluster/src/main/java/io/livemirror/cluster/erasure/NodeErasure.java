@@ -154,7 +154,7 @@ final class NodeErasure {
                 cleanNames,
                 obstacle == null ? selections.keySet() : Set.of(),
                 !snapshotNames.isEmpty(),
-                catalog.features().hasLevel4() ? snapshotNames : Set.of());
+                snapshotNames);
     }
 
     private static boolean hasPendingDrop(SourceStore store, Catalog catalog) {

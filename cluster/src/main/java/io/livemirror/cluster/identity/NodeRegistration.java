@@ -193,9 +193,8 @@ public final class NodeRegistration implements AutoCloseable {
         executor.shutdown();
     }
 
-    /** Below feature level 3, a later process of an earlier release would leave the record unchanged. */
     private void recordProcessStart() throws IOException {
-        if (startRecord == null && catalogs.getCatalog().features().hasLevel3()) {
+        if (startRecord == null) {
             startRecord = processRecords.recordStart(identity.diskId());
         }
     }
@@ -341,8 +340,7 @@ public final class NodeRegistration implements AutoCloseable {
      */
     private void fenceSenders(StoreProbe.Arrival arrival) throws IOException {
         Catalog catalog = catalogs.refresh();
-        if (!catalog.features().hasLevel3()
-                || rollbackId.equals(catalog.identity().senderFenceId())) {
+        if (rollbackId.equals(catalog.identity().senderFenceId())) {
             return;
         }
         Set<Integer> runningNodeIds =

@@ -250,8 +250,7 @@ public final class StoreAdoption {
             int nextId = editor.getCatalog().nextId();
             editor.updateIdentity(identity -> identity.withLostDisk(nodeId, nextId));
         }
-        if (stored.features().hasLevel3()
-                && stored.identity().formatHistoryId().equals(known.identity().formatHistoryId())) {
+        if (stored.identity().formatHistoryId().equals(known.identity().formatHistoryId())) {
             editor.updateIdentity(
                     identity -> identity.withSenderFenceId(UUID.randomUUID().toString()));
         }

@@ -101,8 +101,7 @@ public final class Balancer implements MessageReceiver {
                 unsupervisedRoundCount = 0;
             }
             requestAges.put(senderNodeId, 0);
-            List<Integer> balancerIds =
-                    catalogs.getCatalog().features().hasLevel2() ? List.copyOf(requestAges.keySet()) : List.of();
+            List<Integer> balancerIds = List.copyOf(requestAges.keySet());
             transport.send(
                     senderNodeId,
                     Channel.PLACEMENT,

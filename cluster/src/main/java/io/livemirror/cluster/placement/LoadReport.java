@@ -18,7 +18,7 @@ import java.util.Set;
  * What a node tells the balancer.
  *
  * @param leaseHolderIds the gateways with durable leases. Every node knows them, so they are not sent.
- * @param balancerIds the other nodes that have lately asked this one for a report. It is empty below feature level 2.
+ * @param balancerIds the other nodes that have lately asked this one for a report.
  */
 public record LoadReport(
         List<SourceLoad> sources,

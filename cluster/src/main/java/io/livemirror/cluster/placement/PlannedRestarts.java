@@ -66,9 +66,6 @@ public final class PlannedRestarts {
      */
     public boolean continueHandover() throws IOException {
         Catalog catalog = catalogs.getCatalog();
-        if (!catalog.features().hasLevel3()) {
-            return false;
-        }
         Map<Integer, Status> statuses = readStatuses(catalog, localNodeId);
         boolean canProgress = listRemainingNodeIds(catalog, localNodeId).stream()
                 .map(statuses::get)
@@ -86,12 +83,6 @@ public final class PlannedRestarts {
         NodeDefinition node = catalog.nodes().get(nodeId);
         if (node == null) {
             throw new LivemirrorException(SqlState.UNDEFINED_OBJECT, "node %d does not exist".formatted(nodeId));
-        }
-        if (!catalog.features().hasLevel3()) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "a restart can be prepared only once every node runs release 0.5.0; stop node %d with SIGTERM"
-                            .formatted(nodeId));
         }
         int remainingCount = listRemainingNodeIds(catalog, nodeId).size();
         if (!node.draining() && remainingCount < MIN_REMAINING_NODE_COUNT) {

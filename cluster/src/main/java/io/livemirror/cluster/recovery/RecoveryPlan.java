@@ -50,7 +50,8 @@ record RecoveryPlan(
         if (hasQuorum && (!mayRollBack || reports.stream().noneMatch(MemberReport::hasQuorum))) {
             return null;
         }
-        StoredSnapshots.NewestCheckpoint newest = snapshots.findNewest(source);
+        StoredSnapshots.NewestCheckpoint newest =
+                mayRollBack ? snapshots.findRollbackTarget(source) : snapshots.findNewest(source);
         MemberReport longest = findLongestLog(reports);
         boolean isLogUsable = longest != null && (hasQuorum || longest.reachesCheckpoint(newest.lowerBound()));
         String newestName = newest.lowerBound().checkpointName();
@@ -89,7 +90,7 @@ record RecoveryPlan(
                 && hasLostCheckpoint(
                         source,
                         longest.checkpointName(),
-                        snapshots.findNewest(source).lowerBound().checkpointName(),
+                        snapshots.findRollbackTarget(source).lowerBound().checkpointName(),
                         snapshots);
     }
 
@@ -170,7 +171,7 @@ record RecoveryPlan(
     /** The last id of {@code catalog} is new, so its epoch is above every one that this release has given to an unreachable member. */
     RecoveryOrder createOrder(Catalog catalog) {
         int epoch = Math.max(
-                catalog.nextId() - 1 + (catalog.features().hasLevel4() ? UploadTerms.FIRST_OFFSET_EPOCH : 0),
+                catalog.nextId() - 1 + UploadTerms.FIRST_OFFSET_EPOCH,
                 1 + reports.stream().mapToInt(MemberReport::epoch).max().orElse(0));
         return new RecoveryOrder(
                 source.id(), epoch, checkpoint == null ? null : SourceEntryCodec.encodeSnapshot(checkpoint));
@@ -183,20 +184,6 @@ record RecoveryPlan(
                 && !(checkpoint == null
                         ? Objects.requireNonNull(findLongestLog(reports)).finished()
                         : checkpoint.state().finished());
-    }
-
-    /**
-     * Returns whether only feature level 4 keeps the recovered rows safe: from the {@linkplain UploadTerms uploads} of an unreachable member
-     * with a longer log, or from the connector of a {@linkplain SourceDefinition#reopened reopened} source. Unless {@code hasCurrentDisks},
-     * a restarted member can have lost entries that it had saved with the unreachable one.
-     */
-    boolean needsLevel4(boolean hasCurrentDisks) {
-        MemberReport longest = findLongestLog(reports);
-        return (checkpoint == null
-                        && longest != null
-                        && (!hasCurrentDisks || mayBeIncomplete(longest))
-                        && !listNeededNodeIds().isEmpty())
-                || (source.origin() != null && losesFinish());
     }
 
     private String describeReopening() {

@@ -26,9 +26,6 @@ public final class RecoveryService implements RecoveryMembers {
     /** A restored cluster places its sources once no further node has joined for this long. */
     private static final Duration JOIN_WAIT = Duration.ofSeconds(3);
 
-    private record LogQuery(int callerNodeId) {}
-
-    /** Replaces {@link LogQuery} at feature level 2. */
     private record MemberQuery(int nodeId) {}
 
     private record FenceRequest(Map<Integer, Long> termsBySourceId) {}
@@ -39,7 +36,6 @@ public final class RecoveryService implements RecoveryMembers {
 
     private final CatalogService catalogs;
     private final int nodeId;
-    private final PeerCalls.Endpoint<LogQuery, LogReports> logQueries;
     private final PeerCalls.Endpoint<RecoveryOrder, Boolean> orders;
     private final PeerCalls.Endpoint<MemberQuery, LogReports> memberQueries;
     private final PeerCalls.Endpoint<FenceRequest, LogReports> fences;
@@ -49,12 +45,6 @@ public final class RecoveryService implements RecoveryMembers {
     private RecoveryService(CatalogService catalogs, PeerCalls calls, SourceHost host, StoredSnapshots snapshots) {
         this.catalogs = catalogs;
         nodeId = calls.getLocalNodeId();
-        logQueries = calls.addEndpoint(
-                LogQuery.class,
-                LogReports.class,
-                _ -> new LogReports(host.callNode(SourceNode::describeLogs).stream()
-                        .map(MemberReport::withoutRaftState)
-                        .toList()));
         memberQueries = calls.addEndpoint(
                 MemberQuery.class, LogReports.class, _ -> new LogReports(host.callNode(SourceNode::describeLogs)));
         fences = calls.addEndpoint(
@@ -81,10 +71,7 @@ public final class RecoveryService implements RecoveryMembers {
     @Override
     public Map<Integer, List<MemberReport>> describeLogs() throws IOException {
         Catalog catalog = catalogs.refresh();
-        return unwrapReports(
-                catalog.features().hasLevel2()
-                        ? memberQueries.callNodes(catalog.nodes().keySet(), new MemberQuery(nodeId))
-                        : logQueries.callNodes(catalog.nodes().keySet(), new LogQuery(nodeId)));
+        return unwrapReports(memberQueries.callNodes(catalog.nodes().keySet(), new MemberQuery(nodeId)));
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.livemirror.cluster.retention.ObjectRoot;
 import io.livemirror.cluster.retention.ObjectRoots;
 import io.livemirror.cluster.retention.PeriodicTask;
 import io.livemirror.cluster.retention.ScrubRate;
-import io.livemirror.cluster.retention.SnapshotObjects;
 import io.livemirror.core.error.UnreadableFileException;
 import java.io.IOException;
 import java.time.Duration;
@@ -131,7 +130,6 @@ public final class RootScrubber implements AutoCloseable {
             }
             return;
         }
-        restoreHolds(root, keys);
         Collections.shuffle(keys);
         for (String key : keys) {
             if (executor.isShutdown()) {
@@ -196,19 +194,6 @@ public final class RootScrubber implements AutoCloseable {
                 .orElse(null);
     }
 
-    /** A node of release 0.5.0 keeps only what the holds list. */
-    private void restoreHolds(ObjectRoot root, List<String> keys) throws IOException {
-        Catalog catalog = catalogs.getCatalog();
-        if (root.kind() == ObjectRoot.Kind.READY_SNAPSHOT
-                && !catalog.features().hasLevel4()
-                && NamedSnapshot.findById(catalog, root.id()) != null) {
-            for (Map.Entry<String, byte[]> hold : SnapshotObjects.encodeHolds(root.id(), keys, catalog.features())
-                    .entrySet()) {
-                repair.restoreContent(hold.getKey(), hold.getValue());
-            }
-        }
-    }
-
     /** Sets or clears the damage of a snapshot, which stays ready. */
     private void reportRoot(ObjectRoot root) {
         String error = errors.entrySet().stream()
@@ -232,7 +217,6 @@ public final class RootScrubber implements AutoCloseable {
         NamedSnapshot snapshot = NamedSnapshot.findById(catalog, root.id());
         return snapshot == null
                         || snapshot.state() != NamedSnapshot.State.READY
-                        || !catalog.features().hasLevel4()
                         || Objects.equals(snapshot.damage(), error)
                 ? null
                 : snapshot;

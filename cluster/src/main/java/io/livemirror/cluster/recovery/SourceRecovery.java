@@ -172,34 +172,6 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
         }
     }
 
-    /** A recovery removes the lost nodes and raises the feature level in one catalog version, so only the others need this release. */
-    private void checkReleases(List<RecoveryPlan> plans, RecoveryRequest request) {
-        Catalog catalog = catalogs.getCatalog();
-        Set<Integer> reachableNodeIds = plans.getFirst().reachableNodeIds();
-        List<Integer> earlierNodeIds = catalog.features()
-                .listNodeIdsBelowLevel4(catalog.nodes().keySet().stream()
-                        .filter(nodeId -> reachableNodeIds.contains(nodeId)
-                                || !request.lostNodeIds().contains(nodeId))
-                        .toList());
-        List<String> sourceNames = plans.stream()
-                .filter(plan -> plan.needsLevel4(request.currentDisks()))
-                .map(plan -> plan.source().name())
-                .toList();
-        if (!earlierNodeIds.isEmpty() && !sourceNames.isEmpty()) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    ("nothing was recovered: nodes %s run an earlier release, with which a returning node or a finished source's database"
-                                    + " could overwrite the recovered rows of %s. Restart each with this release, or add it to --lost-nodes"
-                                    + " if it is gone for good, and run the command again%s")
-                            .formatted(
-                                    earlierNodeIds,
-                                    String.join(", ", sourceNames),
-                                    plans.stream().anyMatch(plan -> plan.needsLevel4(true))
-                                            ? ""
-                                            : ". If no reachable node has restarted on an old copy of its disk, you can add --current-disks instead"));
-        }
-    }
-
     /** Returns the plans as they are once the members are fenced. */
     private List<RecoveryPlan> applyPlans(
             List<RecoveryPlan> provisionalPlans,
@@ -211,7 +183,6 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
         Map<Integer, Long> fenceTerms = new TreeMap<>();
         if (!isRestore) {
             checkNeededNodesAreLost(provisionalPlans, lostNodeIds);
-            checkReleases(provisionalPlans, request);
             provisionalPlans.forEach(plan -> fenceTerms.put(plan.source().id(), plan.computeFenceTerm()));
             fenceTerms.values().removeIf(term -> term == 0);
         }
@@ -268,7 +239,6 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
                     plan.source(), fenced, plan.reachableNodeIds(), snapshots, request.fromCheckpoint(), false)));
         }
         checkNeededNodesAreLost(fencedPlans, request.lostNodeIds());
-        checkReleases(fencedPlans, request);
         return fencedPlans;
     }
 
@@ -309,7 +279,7 @@ public record SourceRecovery(CatalogService catalogs, StoredSnapshots snapshots,
                         () -> InitialPlacement.choose(reachable.getCatalog()));
                 // A backup has every transaction of a finished source.
                 boolean isReopened = plan.losesFinish() && !catalog.identity().restorePending();
-                SourceDefinition moved = (isReopened ? source.withLostFinish(catalog.features()) : source)
+                SourceDefinition moved = (isReopened ? source.withLostFinish() : source)
                         .withPlacement(
                                 chosen.withInitialNodeIds(source.placement().initialNodeIds()));
                 reachable.putSource(moved);

@@ -40,11 +40,7 @@ public record StoredSnapshots(ObjectStore objectStore, StorageEngine storage) {
 
     NewestCheckpoint findNewest(SourceDefinition source) throws IOException {
         try {
-            StoredCheckpoint checkpoint = storage.getInventory(source.id())
-                    .findResumableCheckpoint(position -> SourceEntryCodec.decodeSnapshot(position)
-                            .state()
-                            .progress()
-                            .commitMicros());
+            StoredCheckpoint checkpoint = findCheckpointBefore(source.id(), null);
             SourceSnapshot restored = readRestoredCut(source.id());
             String restoredName = restored.checkpointName();
             if (checkpoint != null && !checkpoint.name().equals(restoredName)) {
@@ -60,6 +56,40 @@ public record StoredSnapshots(ObjectStore objectStore, StorageEngine storage) {
                     .warn("Cannot read the log position of sourceId={}: {}", source.id(), e.getMessage());
         }
         return new NewestCheckpoint(new SourceSnapshot(SourceState.INITIAL, findNewestName(source.id())), false);
+    }
+
+    /**
+     * Returns the newest checkpoint that has all its objects, or else the newest. After a put-back, a leader that has repaired its manifest
+     * from its cache writes further ones, which defer the tables with missing files.
+     */
+    NewestCheckpoint findRollbackTarget(SourceDefinition source) throws IOException {
+        NewestCheckpoint newest = findNewest(source);
+        NewestCheckpoint candidate = newest;
+        String name = newest.lowerBound().checkpointName();
+        while (name != null && !containsAllObjects(source.id(), name)) {
+            StoredCheckpoint earlier;
+            try {
+                earlier = findCheckpointBefore(source.id(), name);
+            } catch (UnreadableFileException _) {
+                return newest;
+            }
+            if (earlier == null) {
+                return newest;
+            }
+            candidate = new NewestCheckpoint(SourceSnapshot.fromCheckpoint(earlier), true);
+            name = earlier.name();
+        }
+        return candidate;
+    }
+
+    private @Nullable StoredCheckpoint findCheckpointBefore(int sourceId, @Nullable String endName) throws IOException {
+        return storage.getInventory(sourceId)
+                .findResumableCheckpoint(
+                        position -> SourceEntryCodec.decodeSnapshot(position)
+                                .state()
+                                .progress()
+                                .commitMicros(),
+                        endName == null ? null : ObjectName.parseName(endName));
     }
 
     private @Nullable String findNewestName(int sourceId) throws IOException {

@@ -2,7 +2,6 @@ package io.livemirror.cluster.retention;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.livemirror.catalog.FeatureLevels;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.ObjectEnvelope;
@@ -38,10 +37,8 @@ public record Holds(ObjectStore objectStore) {
         return keys.stream().collect(Collectors.groupingBy(Holds::getSourceId));
     }
 
-    public static byte[] encodeHold(List<String> keys, FeatureLevels features) {
-        return features.hasLevel4()
-                ? ObjectEnvelope.encodeJson(new Content(keys))
-                : (TEXT_HEADER + "\n" + String.join("\n", keys)).getBytes(UTF_8);
+    public static byte[] encodeHold(List<String> keys) {
+        return ObjectEnvelope.encodeJson(new Content(keys));
     }
 
     /** Throws {@link UnreadableFileException} if {@code content}, that of the object {@code holdKey}, is damaged. */
@@ -59,8 +56,8 @@ public record Holds(ObjectStore objectStore) {
         return keys;
     }
 
-    public void writeHold(String holdKey, List<String> keys, FeatureLevels features) throws IOException {
-        objectStore.put(holdKey, MemorySegment.ofArray(encodeHold(keys, features)));
+    public void writeHold(String holdKey, List<String> keys) throws IOException {
+        objectStore.put(holdKey, MemorySegment.ofArray(encodeHold(keys)));
     }
 
     public List<String> listHoldKeys(int sourceId) throws IOException {

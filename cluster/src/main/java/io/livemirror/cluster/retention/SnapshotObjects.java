@@ -2,11 +2,9 @@ package io.livemirror.cluster.retention;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogStore;
-import io.livemirror.catalog.FeatureLevels;
 import io.livemirror.core.error.UnreadableFileException;
 import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.objectstore.ObjectStore;
-import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
@@ -49,20 +47,6 @@ public record SnapshotObjects(ObjectStore store) {
         return readCut(snapshotId, sourceId).checkpointName;
     }
 
-    /** Returns the holds, by key, of a snapshot whose root has {@code keys}. */
-    public static Map<String, byte[]> encodeHolds(long snapshotId, List<String> keys, FeatureLevels features) {
-        Map<String, byte[]> holds = new TreeMap<>();
-        Holds.groupBySourceId(keys).forEach((sourceId, sourceKeys) -> {
-            ObjectName manifest = ObjectName.parseKey(sourceId, sourceKeys.getLast());
-            if (manifest != null) {
-                holds.put(
-                        formatHoldKey(snapshotId, sourceId, manifest.toString()),
-                        Holds.encodeHold(sourceKeys, features));
-            }
-        });
-        return holds;
-    }
-
     public static String formatDefinitionsKey(long snapshotId) {
         return PREFIX + snapshotId + "/definitions";
     }
@@ -83,10 +67,8 @@ public record SnapshotObjects(ObjectStore store) {
                 store.get(formatDefinitionsKey(snapshotId)), formatDefinitionsKey(snapshotId));
     }
 
-    public void writeHold(
-            long snapshotId, int sourceId, String checkpointName, List<String> keys, FeatureLevels features)
-            throws IOException {
-        new Holds(store).writeHold(formatHoldKey(snapshotId, sourceId, checkpointName), keys, features);
+    public void writeHold(long snapshotId, int sourceId, String checkpointName, List<String> keys) throws IOException {
+        new Holds(store).writeHold(formatHoldKey(snapshotId, sourceId, checkpointName), keys);
     }
 
     public void proposeCut(long snapshotId, int sourceId, Cut cut) throws IOException {

@@ -104,8 +104,7 @@ final class SnapshotCapture {
                 return;
             }
             List<String> keys = archive.describeCheckpoint(sourceId, name).keys();
-            objects.writeHold(
-                    snapshot.id(), sourceId, name, keys, catalogs.getCatalog().features());
+            objects.writeHold(snapshot.id(), sourceId, name, keys);
             // No deletion has missed the hold if the checkpoint is still the newest, or still retained for the leases.
             if (!name.equals(
                     isNewest

@@ -85,10 +85,7 @@ public record SnapshotDefinitions(SnapshotObjects objects) {
                     .map(table -> "table \"%s\" was dropped, or one of its columns was dropped or altered,"
                             .formatted(table.schema().formatName()))
                     .findFirst()
-                    .orElse(
-                            before.features().hasLevel4() || !changesDefinitions()
-                                    ? null
-                                    : "a table or a view was changed during an upgrade,");
+                    .orElse(null);
         }
 
         /** Returns the objects, by key, that undo this difference. Among several, that of the lowest {@code catalogVersion} applies. */

@@ -139,8 +139,7 @@ public final class SnapshotService implements AutoCloseable {
             List<NamedSnapshot> snapshots = listDueSnapshots(catalogs.getCatalog());
             captures.keySet().retainAll(snapshots);
             Exception captureFailure = advanceCaptures(snapshots);
-            if ((mayHaveGarbage || isFailing || (heldGarbagePollCount > 0 && --heldGarbagePollCount == 0))
-                    && catalogs.getCatalog().features().hasLevel3()) {
+            if (mayHaveGarbage || isFailing || (heldGarbagePollCount > 0 && --heldGarbagePollCount == 0)) {
                 mayHaveGarbage = false;
                 deleteGarbage();
             }

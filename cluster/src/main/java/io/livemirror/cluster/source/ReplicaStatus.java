@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param voting whether it is a voter that has caught up
  * @param serving whether it answers queries and its replay is up to date
- * @param warming whether it does not run at full speed yet; false below feature level 3
+ * @param warming whether it does not run at full speed yet
  * @param quorumVoterIds the voters if it leads and has a quorum, and otherwise none
  */
 public record ReplicaStatus(

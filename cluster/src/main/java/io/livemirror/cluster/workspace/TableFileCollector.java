@@ -99,11 +99,9 @@ public final class TableFileCollector implements AutoCloseable {
     public synchronized void collectFiles() throws IOException {
         Round previous = previousRound;
         previousRound = Round.EMPTY;
-        if (catalogs.getCatalog().features().hasLevel3()) {
-            previousRound = runRound(previous, _ -> true);
-            if (previousRound.obstacle != null) {
-                LOGGER.warn("Cannot delete unused table files: {}", previousRound.obstacle);
-            }
+        previousRound = runRound(previous, _ -> true);
+        if (previousRound.obstacle != null) {
+            LOGGER.warn("Cannot delete unused table files: {}", previousRound.obstacle);
         }
     }
 

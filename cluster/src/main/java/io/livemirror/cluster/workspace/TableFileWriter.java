@@ -293,8 +293,7 @@ public final class TableFileWriter implements AutoCloseable {
             DataFileWriter writer = new DataFileWriter(
                     output,
                     rowCount,
-                    rowCount < EncodedColumn.BLOCK_ROW_COUNT && !omitsRows ? null : DataFileWriter.NEW_SYMBOLS,
-                    true);
+                    rowCount < EncodedColumn.BLOCK_ROW_COUNT && !omitsRows ? null : DataFileWriter.NEW_SYMBOLS);
             for (int index = 0; index < columns.size(); index++) {
                 checkOpen();
                 writer.writeColumn(columns.get(index).id(), columns.get(index).type(), slices.apply(index));

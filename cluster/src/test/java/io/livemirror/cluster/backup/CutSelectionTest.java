@@ -1,6 +1,5 @@
 package io.livemirror.cluster.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.catalog.Catalog;
@@ -9,6 +8,7 @@ import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.TableOrigin;
+import io.livemirror.cluster.retention.Holds;
 import io.livemirror.cluster.source.CheckpointReport;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.entry.Epoch;
@@ -130,7 +130,7 @@ class CutSelectionTest {
 
         assertThat(pollCut()).isNull();
         assertThat(listSequences()).containsExactly(2L, 1L);
-        assertThat(new String(store.get(store.list("holds/" + FIRST_ID).getFirst()), UTF_8))
+        assertThat(new Holds(store).readHolds(store.list("holds/" + FIRST_ID)))
                 .endsWith(selection.listSourceCuts().getFirst().keys().getFirst());
     }
 
@@ -156,7 +156,7 @@ class CutSelectionTest {
                 UUID.randomUUID(),
                 catalogs.getCatalog(),
                 (_, name) -> new CheckpointContents(0, List.of(name)),
-                new CheckpointHolds(store, 1, catalogs.getCatalog()::features));
+                new CheckpointHolds(store, 1));
     }
 
     private String pollCut() throws IOException {

@@ -26,7 +26,7 @@ class NodeRemovalTest {
         Catalog catalog = runBalancer(true, isGatewayOnly, hasSource);
 
         assertThat(catalog.nodes()).containsOnlyKeys(1, 2, 3);
-        assertThat(catalog.features().hasLevel2()).isTrue();
+        assertThat(catalog.features().hasLevel5()).isTrue();
     }
 
     @Test
@@ -34,7 +34,7 @@ class NodeRemovalTest {
         Catalog catalog = runBalancer(false, false, true);
 
         assertThat(catalog.nodes()).hasSize(6);
-        assertThat(catalog.features().hasLevel2()).isFalse();
+        assertThat(catalog.features().hasLevel5()).isFalse();
     }
 
     private static Catalog runBalancer(boolean isDraining, boolean isGatewayOnly, boolean hasSource)
@@ -49,7 +49,7 @@ class NodeRemovalTest {
             }
             for (int nodeId = 4; nodeId <= 6; nodeId++) {
                 editor.putNode(new NodeDefinition(nodeId, "localhost", 0, 0, 0, 0, "", isDraining, isGatewayOnly));
-                editor.registerFeatures(nodeId, new FeatureRange(1, 1));
+                editor.registerFeatures(nodeId, new FeatureRange(4, 4));
                 editor.registerFeatures(nodeId - 3, FeatureRange.SUPPORTED);
             }
         });

@@ -41,13 +41,12 @@ class RecoveryPlanTest {
     }
 
     @Test
-    void reportPassesBetweenNodesAndHasNoNewFieldBelowFeatureLevel2() throws IOException {
+    void reportPassesBetweenNodes() throws IOException {
         ObjectMapper json = new ObjectMapper();
         MemberReport report = createPlan(0).reports().getFirst();
 
         assertThat(json.readValue(json.writeValueAsBytes(report), MemberReport.class))
                 .isEqualTo(report);
-        assertThat(json.valueToTree(report.withoutRaftState()).size()).isEqualTo(14);
     }
 
     @Test

@@ -30,7 +30,6 @@ final class KafkaConnector extends RuntimeConnector {
     @Override
     public List<TableSchema> checkSource(
             String sourceName, String url, Map<String, String> options, Consumer<String> warnings) {
-        KafkaDatabase.requireFeatureLevel4(services.catalogs());
         ConnectorFactory.CheckReport report = TopicChecker.checkTopics(KafkaCluster.parse(url), options, true);
         requireNoProblems(sourceName, report.problems());
         report.warnings().forEach(warnings);

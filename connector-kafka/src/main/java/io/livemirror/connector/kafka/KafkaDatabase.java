@@ -1,6 +1,5 @@
 package io.livemirror.connector.kafka;
 
-import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.connector.runtime.schema.MappingState;
 import io.livemirror.connector.runtime.schema.TableMapping;
@@ -39,13 +38,6 @@ final class KafkaDatabase implements SourceDatabase {
 
     KafkaDatabase(KafkaCluster cluster) {
         this.cluster = cluster;
-    }
-
-    /** A node of release 0.5.0 cannot read the {@link KafkaCheckpoint#history}. */
-    static void requireFeatureLevel4(CatalogService catalogs) {
-        if (!catalogs.getCatalog().features().hasLevel4()) {
-            throw Remedies.createError("a source FROM KAFKA needs feature level 4; finish the cluster's upgrade first");
-        }
     }
 
     @Override
@@ -170,7 +162,6 @@ final class KafkaDatabase implements SourceDatabase {
         }
 
         private void followTopics(FollowedTables followed) throws IOException, InterruptedException {
-            requireFeatureLevel4(context.catalogs());
             DebeziumSettings settings;
             Snapshot snapshot;
             try (SnapshotFinder snapshots = new SnapshotFinder(cluster, scope, checkpoint.runStartMillis())) {

@@ -27,7 +27,6 @@ final class MysqlConnector extends RuntimeConnector {
     @Override
     public List<TableSchema> checkSource(
             String sourceName, String url, Map<String, String> options, Consumer<String> warnings) {
-        requireFeatureLevel3("MYSQL");
         DatabaseReport report = DatabaseReport.checkDatabase(MysqlUrl.parse(url), options);
         requireNoProblems(sourceName, report.problems());
         report.warnings().forEach(warnings);

@@ -89,15 +89,6 @@ public abstract class RuntimeConnector implements SourceConnector {
         }
     }
 
-    /** A node of an earlier release has no connector {@code kind}. */
-    protected final void requireFeatureLevel3(String kind) {
-        if (!services.catalogs().getCatalog().features().hasLevel3()) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "a source FROM " + kind + " needs feature level 3; finish the cluster's upgrade first");
-        }
-    }
-
     protected static void requireNoProblems(String sourceName, List<String> problems) {
         if (!problems.isEmpty()) {
             throw new LivemirrorException(

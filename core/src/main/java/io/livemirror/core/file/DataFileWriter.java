@@ -53,7 +53,6 @@ public final class DataFileWriter {
 
     private final OutputStream output;
     private final int rowCount;
-    private final boolean packsBits;
     private final @Nullable Map<Integer, SymbolTable> symbolsByColumnId;
     private final boolean sharesSymbols;
     private final List<ByteBuffer> columnEntries = new ArrayList<>();
@@ -65,20 +64,15 @@ public final class DataFileWriter {
 
     /** Creates a writer of {@code rowCount} rows. It never closes {@code output}. */
     public DataFileWriter(OutputStream output, int rowCount) {
-        this(output, rowCount, new HashMap<>(), true);
+        this(output, rowCount, new HashMap<>());
     }
 
     /**
      * Like the above, but prefers the symbols of the table's earlier files, and adds its own to {@code symbolsByColumnId}. If that is
-     * null, it compresses no text. Without {@code packsBits}, it writes the format of feature level 2.
+     * null, it compresses no text.
      */
     @SuppressWarnings("ReferenceEquality")
-    public DataFileWriter(
-            OutputStream output,
-            int rowCount,
-            @Nullable Map<Integer, SymbolTable> symbolsByColumnId,
-            boolean packsBits) {
-        this.packsBits = packsBits;
+    public DataFileWriter(OutputStream output, int rowCount, @Nullable Map<Integer, SymbolTable> symbolsByColumnId) {
         this.symbolsByColumnId = symbolsByColumnId;
         sharesSymbols = symbolsByColumnId != NEW_SYMBOLS;
         this.output = new BufferedOutputStream(
@@ -143,8 +137,7 @@ public final class DataFileWriter {
         sections.forEach((sectionId, extent) -> extent.writeTo(footer.putInt(sectionId)));
         ByteBuffer trailer = FileFormat.allocateBuffer(FileFormat.TRAILER_SIZE);
         writeExtent(footer).writeTo(trailer);
-        writeExtent(trailer.putInt(packsBits ? FileFormat.VERSION : FileFormat.UNPACKED_VERSION)
-                .putInt(FileFormat.MAGIC));
+        writeExtent(trailer.putInt(FileFormat.VERSION).putInt(FileFormat.MAGIC));
         output.flush();
         return position;
     }
@@ -182,7 +175,7 @@ public final class DataFileWriter {
     /** Returns whether the strings of {@code ranges} are too many bytes to be encoded on the heap. */
     private boolean isLargeBlock(List<SliceRange> ranges) {
         long maxBytes = 0;
-        boolean isCompressible = packsBits && symbolsByColumnId != null;
+        boolean isCompressible = symbolsByColumnId != null;
         for (SliceRange range : ranges) {
             maxBytes += (long) range.column.getMaxByteLength() * (range.to - range.from);
             isCompressible &= range.column.getMaxByteLength() <= MAX_COMPRESSED_VALUE_BYTES;
@@ -253,7 +246,7 @@ public final class DataFileWriter {
             block = encoder.encodeBlock(buffer.toNarrowVector(), buffer.getRowCount());
         }
         buffer.reset();
-        BitPacking packing = packsBits ? BitPacking.findLayout(block.header()) : null;
+        BitPacking packing = BitPacking.findLayout(block.header());
         BitPacking.PackedBytes packed = packing == null ? null : packing.tryPackBlock(block.data());
         if (packed == null) {
             alignPosition();

@@ -47,7 +47,7 @@ class BitPackingTest {
             List<Object> values = generateValues(
                     ROW_COUNT + random.nextInt(3),
                     _ -> hasNulls && random.nextInt(5) == 0 ? null : minimum + (random.nextLong() >>> shift) * factor);
-            byte[] content = writeFile(DataType.BIGINT, values, true);
+            byte[] content = writeFile(DataType.BIGINT, values);
 
             assertThat(readValues(openFile(content)))
                     .as("bitCount=%d", bitCount)
@@ -69,7 +69,7 @@ class BitPackingTest {
                     row -> row % nullInterval == 0
                             ? null
                             : random.nextLong() >>> shifts[row >>> EncodedColumn.BLOCK_SHIFT]);
-            byte[] content = writeFile(DataType.BIGINT, values, true);
+            byte[] content = writeFile(DataType.BIGINT, values);
             pool.evictAllBuffers();
             DataFile file = openFile(content);
             assertThat(readValues(file)).isEqualTo(values);
@@ -86,7 +86,7 @@ class BitPackingTest {
         String prefix = bitCount % 2 == 0 ? "" : "prefix";
         int length = 20 + bitCount;
         List<Object> values = generateValues(26_000 + bitCount, _ -> prefix + generateString(length, bitCount));
-        byte[] content = writeFile(DataType.TEXT, values, true);
+        byte[] content = writeFile(DataType.TEXT, values);
         assertThat(content.length).isLessThan(values.size() * length * bitCount / Byte.SIZE + 1500);
         assertThat(readValues(openFile(content))).isEqualTo(values);
 
@@ -109,21 +109,12 @@ class BitPackingTest {
                 .isInstanceOf(UnreadableFileException.class);
     }
 
-    @Test
-    void featureLevel2WritesVersion2WithWholeBytes() throws IOException {
-        List<Object> values = generateValues(ROW_COUNT, _ -> random.nextLong(4));
-        byte[] content = writeFile(DataType.BIGINT, values, false);
-        assertThat(content[content.length - 2 * Integer.BYTES]).isEqualTo((byte) 2);
-        assertThat(content.length).isGreaterThan(ROW_COUNT);
-        assertThat(readValues(openFile(content))).isEqualTo(values);
-    }
-
     /** A file of packed blocks has no padding, so every damaged byte before the version must be reported. */
     @Test
     void damagedBlockIsReported() throws IOException {
         List<byte[]> files = List.of(
-                writeFile(DataType.BIGINT, generateValues(3000, _ -> 7 * random.nextLong(300)), true),
-                writeFile(DataType.TEXT, generateValues(3000, _ -> generateString(6, 5)), true));
+                writeFile(DataType.BIGINT, generateValues(3000, _ -> 7 * random.nextLong(300))),
+                writeFile(DataType.TEXT, generateValues(3000, _ -> generateString(6, 5))));
         for (int round = 0; round < 2000; round++) {
             byte[] damaged = files.get(round % 2).clone();
             int endOffset = damaged.length - 2 * Integer.BYTES;
@@ -136,7 +127,7 @@ class BitPackingTest {
     /** The decoder uses raw addresses, so it does not rely on the checksums for its bounds. */
     @Test
     void wrongBitCountWithValidChecksumsIsReported() throws IOException {
-        byte[] content = writeFile(DataType.BIGINT, generateValues(2048, _ -> random.nextLong(1 << 11)), true);
+        byte[] content = writeFile(DataType.BIGINT, generateValues(2048, _ -> random.nextLong(1 << 11)));
         int trailerOffset = content.length - FileFormat.TRAILER_SIZE;
         Extent directory = openFile(content).findColumn(1).directoryExtent;
         for (int bitCount = 1; bitCount < 128; bitCount++) {
@@ -172,12 +163,12 @@ class BitPackingTest {
         return IntStream.range(0, rowCount).mapToObj(generator).toList();
     }
 
-    private static byte[] writeFile(DataType type, List<Object> values, boolean packsBits) throws IOException {
+    private static byte[] writeFile(DataType type, List<Object> values) throws IOException {
         int rowCount = values.size();
         AppendableColumn column = new AppendableColumn(type, Arena.ofAuto());
         column.append(Values.createVector(type, values.toArray(), rowCount), 0, rowCount);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        DataFileWriter writer = new DataFileWriter(output, rowCount, null, packsBits);
+        DataFileWriter writer = new DataFileWriter(output, rowCount, null);
         writer.writeColumn(
                 1,
                 type,

@@ -191,7 +191,7 @@ class CompressionTest {
 
     private DataFile writeSlices(List<? extends EncodedColumn> columns, int[] rowIndexes) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        DataFileWriter writer = new DataFileWriter(output, columns.size() * rowIndexes.length, symbols, true);
+        DataFileWriter writer = new DataFileWriter(output, columns.size() * rowIndexes.length, symbols);
         writer.writeColumn(
                 1,
                 columns.getFirst().getType(),

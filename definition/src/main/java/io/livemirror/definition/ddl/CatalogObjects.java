@@ -50,7 +50,6 @@ final class CatalogObjects {
         if (!name.equals(RoleDefinition.EMPTY_PUBLIC.name())) {
             return resolveRole(catalog, name, currentRole);
         }
-        TableStatements.requireLevel3(catalog, "a privilege of PUBLIC");
         RoleDefinition grantee = catalog.roles().getOrDefault(RoleDefinition.PUBLIC_ID, RoleDefinition.EMPTY_PUBLIC);
         editor.putRole(grantee);
         return grantee;

@@ -82,7 +82,7 @@ public final class DefinitionCompiler {
                         SqlState.INSUFFICIENT_PRIVILEGE,
                         "permission denied: only a superuser can change or drop a mirrored table");
             }
-            RequiredFeatures.checkChange(current, edited, change.commandTag());
+            RequiredFeatures.checkChange(current, edited);
             if (requiresPassword && !RoleStatements.hasAdministratorWithPassword(edited)) {
                 throw new LivemirrorException(
                         SqlState.OBJECT_IN_USE,

@@ -18,9 +18,7 @@ final class DroppedBindings {
     static void recordDrops(Catalog before, CatalogEditor editor) {
         Catalog after = editor.getCatalog();
         for (SourceDefinition source : before.sources().values()) {
-            if (after.features().hasLevel2()
-                    && source.origin() != null
-                    && !after.sources().containsKey(source.id())) {
+            if (source.origin() != null && !after.sources().containsKey(source.id())) {
                 after.tables().forEach((tableId, table) -> {
                     TableOrigin origin = before.bindings().getOrigin(tableId);
                     TableBinding binding = origin.findBinding(source.id());

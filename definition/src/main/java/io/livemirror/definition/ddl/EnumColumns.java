@@ -39,12 +39,10 @@ public final class EnumColumns {
     private final Map<EnumType, Successor> reuseSuccessors = new HashMap<>();
 
     private final List<Migration> migrations;
-    private final boolean canRename;
 
     /** {@code migrations} have led from the mirrored tables of {@code before} to those of {@code catalog}, and imply {@code mergedMigrations}. */
     public EnumColumns(Catalog before, Catalog catalog, List<Migration> migrations, List<Migration> mergedMigrations) {
         this.migrations = migrations;
-        canRename = catalog.features().hasLevel4();
         previousTypes = listMirroredTypes(before);
         mirroredTypes = listMirroredTypes(catalog);
         mergedMigrations.forEach(migration ->
@@ -52,8 +50,7 @@ public final class EnumColumns {
         Set<EnumType> leftTypes = listSourceTypes(before);
         leftTypes.removeAll(listSourceTypes(catalog));
         lastMigrations = migrations.stream()
-                .filter(migration ->
-                        leftTypes.contains(migration.previous) && (canRename || migration.renamedLabels.isEmpty()))
+                .filter(migration -> leftTypes.contains(migration.previous))
                 .toList();
     }
 
@@ -133,7 +130,7 @@ public final class EnumColumns {
                 .map(label -> renamedLabels.getOrDefault(label, label))
                 .toList();
         boolean hasAllValues = candidate.getLabels().containsAll(labels);
-        return hasAllValues && (canRename || renamedLabels.isEmpty()) ? new Successor(candidate, renamedLabels) : null;
+        return hasAllValues ? new Successor(candidate, renamedLabels) : null;
     }
 
     private static WritableTable redefineColumn(WritableTable table, ColumnSchema column, Successor successor) {

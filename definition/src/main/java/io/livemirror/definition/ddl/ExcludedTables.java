@@ -49,12 +49,6 @@ public final class ExcludedTables {
                     "source \"%s\" has no connector, so %s does not apply; its client chooses the tables that it sends"
                             .formatted(sourceName, OPTION));
         }
-        if (!catalog.features().hasLevel3()) {
-            throw new LivemirrorException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "source option %s needs feature level 3, and the cluster has %d; upgrade every node first"
-                            .formatted(OPTION, catalog.features().clusterLevel()));
-        }
     }
 
     static CatalogChange compileChange(SetSourceOptions change) {

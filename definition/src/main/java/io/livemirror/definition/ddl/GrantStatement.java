@@ -132,12 +132,7 @@ final class GrantStatement {
             }
             case SCHEMA -> {
                 CatalogObjects.requireSchema(catalog, name.name());
-                // Below feature level 3, every role has USAGE and the catalog cannot record it.
-                if (catalog.features().hasLevel3()
-                        || statement.isRevoke()
-                        || !privilege.name().equals("usage")) {
-                    applyNamespacePrivilege(editor, name.name(), privilege);
-                }
+                applyNamespacePrivilege(editor, name.name(), privilege);
             }
             case DATABASE -> {
                 if (!name.name().equals(Catalog.DEFAULT_NAME)) {

@@ -72,7 +72,6 @@ final class ResourceGroupStatements {
 
     private static CatalogChange createChange(String commandTag, CatalogChange.Edit edit) {
         return new CatalogChange(commandTag, (editor, notices) -> {
-            TableStatements.requireLevel3(editor.getCatalog(), "a resource group");
             edit.apply(editor, notices);
         });
     }

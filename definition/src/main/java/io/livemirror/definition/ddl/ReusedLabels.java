@@ -42,9 +42,6 @@ public final class ReusedLabels {
             Catalog before, CatalogEditor editor, int sourceId, List<EnumColumns.Migration> migrations) {
         Catalog catalog = editor.getCatalog();
         List<EnumColumns.Migration> mergedMigrations = new ArrayList<>();
-        if (!catalog.features().hasLevel4()) {
-            return mergedMigrations;
-        }
         catalog.bindings().origins().forEach((tableId, origin) -> {
             Map<Integer, EnumColumns.Migration> migrationsByColumnId = new HashMap<>();
             TableBinding binding = isMigrating(catalog, sourceId) ? origin.findBinding(sourceId) : null;

@@ -30,7 +30,6 @@ final class SnapshotStatements {
                 null);
         return new CatalogChange("CREATE SNAPSHOT", (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
-            TableStatements.requireLevel3(catalog, "CREATE SNAPSHOT");
             if (NamedSnapshot.findByName(catalog, create.name()) != null) {
                 CatalogObjects.reportDuplicate(
                         SqlState.DUPLICATE_OBJECT, "snapshot", create.name(), create.ifNotExists(), notices);

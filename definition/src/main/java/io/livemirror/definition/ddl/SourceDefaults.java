@@ -13,8 +13,7 @@ final class SourceDefaults {
     /** {@code before} is the catalog from which {@code editor} has removed objects. */
     static void recordDrops(Catalog before, CatalogEditor editor) {
         Catalog after = editor.getCatalog();
-        if (!after.features().hasLevel2()
-                || after.sources().size() == before.sources().size()) {
+        if (after.sources().size() == before.sources().size()) {
             return;
         }
         after.tables().forEach((tableId, table) -> {

@@ -126,14 +126,14 @@ public final class SourceFinisher {
     private static SourceDefinition addUnpublishedNames(
             Catalog catalog, SourceDefinition source, @Nullable Set<String> names, Consumer<String> notices) {
         SourceOrigin origin = source.origin();
-        if (origin == null || source.finished() || !catalog.features().hasLevel3()) {
+        if (origin == null || source.finished()) {
             return source;
         }
         Map<String, Boolean> unpublishedByName =
                 new HashMap<>(Objects.requireNonNullElse(origin.unpublishedByName(), Map.of()));
         if (names != null) {
             names.forEach(name -> unpublishedByName.put(name, true));
-        } else if (catalog.features().hasLevel4()) {
+        } else {
             OmittedTables.markIncomplete(catalog, source, unpublishedByName);
             notices.accept(
                     "the tables that source \"%s\" does not publish cannot be listed, so each new table fails until its excluded_tables has it"

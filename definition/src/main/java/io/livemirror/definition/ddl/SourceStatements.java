@@ -163,7 +163,7 @@ public final class SourceStatements {
                         catalog.identity().incarnationId(),
                         0,
                         excludedNames,
-                        catalog.features().hasLevel3() ? Map.of() : null,
+                        Map.of(),
                         Map.of());
         return new CatalogChange("CREATE SOURCE", (editor, notices) -> {
             if (editor.getCatalog().findSource(name) != null) {
@@ -302,7 +302,6 @@ public final class SourceStatements {
 
     private void requestConcurrentReload(CatalogEditor editor, SourceDefinition source, int tableId) {
         Catalog catalog = editor.getCatalog();
-        TableStatements.requireLevel3(catalog, "RELOAD TABLE ... CONCURRENTLY");
         SourceOrigin origin = Objects.requireNonNull(source.origin());
         getConnector(origin).checkConcurrentReload();
         TableBinding binding = catalog.bindings().getOrigin(tableId).findBinding(source.id());

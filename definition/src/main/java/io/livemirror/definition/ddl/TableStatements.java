@@ -77,9 +77,8 @@ final class TableStatements {
                     TableEditor.createTable(editor.allocateId(), schemaName, name, columns, create.primaryKey());
             for (int index = 0; index < columns.size(); index++) {
                 ColumnDefinition column = create.columns().get(index);
-                recordUnroundedDefault(column, columns.get(index), table, catalog);
-                if (catalog.features().hasLevel3()
-                        && hasComputedDefault(column, columns.get(index).type())) {
+                recordUnroundedDefault(column, columns.get(index), table);
+                if (hasComputedDefault(column, columns.get(index).type())) {
                     table.setComputedDefault(column.name());
                 }
             }
@@ -128,7 +127,7 @@ final class TableStatements {
             case AddColumn add -> {
                 ColumnSchema column = resolveColumn(add.column(), false);
                 table.addColumn(column);
-                recordUnroundedDefault(add.column(), column, table, editor.getCatalog());
+                recordUnroundedDefault(add.column(), column, table);
             }
             case DropColumn drop
             when drop.ifExists() && !table.hasColumn(drop.columnName()) ->
@@ -137,8 +136,7 @@ final class TableStatements {
             case RenameColumn rename -> table.renameColumn(rename.columnName(), rename.newName());
             case AlterColumnType change -> {
                 DataType type = ConstantBinder.resolveType(change.type());
-                if (type.kind() == TypeKind.NUMERIC
-                        && editor.getCatalog().features().hasLevel2()) {
+                if (type.kind() == TypeKind.NUMERIC) {
                     table.retainDefaultScale(change.columnName());
                 }
                 table.alterColumnType(change.columnName(), type);
@@ -151,11 +149,10 @@ final class TableStatements {
                     throw LivemirrorException.createUnsupported(
                             "setting a constant default, or dropping one, in a mirrored table");
                 }
-                requireLevel3(editor.getCatalog(), "SET DEFAULT");
                 table.setComputedDefault(set.columnName());
             }
             // It applies to the names that all actions of the statement leave.
-            case SetSourceMigration _ -> requireLevel3(editor.getCatalog(), "SET SOURCE");
+            case SetSourceMigration _ -> {}
             case DefinitionStatement.SetRowSecurity set ->
                 PolicyStatements.setRowSecurity(editor, table.build().schema().id(), set);
             case SetShardKey set -> table.setShardKey(set.columnNames());
@@ -174,10 +171,6 @@ final class TableStatements {
                 table.renameTable(rename.newName());
             }
         }
-    }
-
-    static void requireLevel3(Catalog catalog, String actionName) {
-        RequiredFeatures.requireLevel(catalog, 3, actionName);
     }
 
     private static void declareMigration(SetSourceMigration migration, int tableId, CatalogEditor editor) {
@@ -223,10 +216,9 @@ final class TableStatements {
     }
 
     /** PostgreSQL casts the default expression to the current type, so a widened column's default regains its digits. */
-    private void recordUnroundedDefault(
-            ColumnDefinition definition, ColumnSchema column, TableEditor table, Catalog catalog) {
+    private void recordUnroundedDefault(ColumnDefinition definition, ColumnSchema column, TableEditor table) {
         ExpressionNode node = definition.defaultValue();
-        if (node == null || column.defaultText() == null || !catalog.features().hasLevel2()) {
+        if (node == null || column.defaultText() == null) {
             return;
         }
         // A string is read as the column's type, without its modifiers unless it is an interval.

@@ -95,7 +95,7 @@ final class ViewStatements {
                 resolveColumnNames(create.columnNames(), body.columns()),
                 create.queryText(),
                 body.relationIds(),
-                catalog.features().hasLevel2() ? binding.withReferences(body.references()) : null);
+                binding.withReferences(body.references()));
         view = applyOptions(view, create.options(), catalog);
         editor.putView(view);
         checkTotalLength(editor.getCatalog());
@@ -135,7 +135,6 @@ final class ViewStatements {
     static CatalogChange compileRename(RenameView rename, String commandTag, SearchPath searchPath) {
         return new CatalogChange(commandTag, (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
-            TableStatements.requireLevel3(catalog, "renaming a view");
             Relation relation = searchPath.findRelation(
                     catalog, rename.name().schemaName(), rename.name().name());
             if (relation == null) {

@@ -258,11 +258,6 @@ public final class CatalogLookup implements RelationLookup {
         return catalog.sources().size();
     }
 
-    @Override
-    public boolean hasLevel3() {
-        return catalog.features().hasLevel3();
-    }
-
     private static PlannedQuery planSelect(Statement.Select select, RelationLookup lookup) {
         return new CachingQueryPlanner().planQuery("", select, List.of(), lookup);
     }

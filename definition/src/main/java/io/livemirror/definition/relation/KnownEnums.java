@@ -31,9 +31,7 @@ public final class KnownEnums {
     /** Returns {@code view} with the current definitions of the enums that it can use, unless it has recorded any already. */
     public static ViewDefinition recordDefinitions(Catalog catalog, ViewDefinition view) {
         ViewBinding binding = view.binding();
-        if (binding == null
-                || binding.knownEnumHashes() != null
-                || !catalog.features().hasLevel3()) {
+        if (binding == null || binding.knownEnumHashes() != null) {
             return view;
         }
         List<SourceEnum> enums = listServedEnums(catalog);

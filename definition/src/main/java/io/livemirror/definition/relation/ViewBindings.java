@@ -120,8 +120,7 @@ public final class ViewBindings {
     }
 
     public static boolean hasUnboundViews(Catalog catalog) {
-        return catalog.features().hasLevel2()
-                && catalog.views().values().stream().anyMatch(view -> view.binding() == null);
+        return catalog.views().values().stream().anyMatch(view -> view.binding() == null);
     }
 
     /** Returns the relation that a name in the text of {@code view}, which has {@code binding}, refers to. */

@@ -34,12 +34,8 @@ public record Fragment(
     /** The {@code maxGroupCount} of a fragment that runs because an attempt with a limit has failed. */
     public static final long GROUP_LIMIT_EXCEEDED = -1;
 
-    /**
-     * One attempt to run a fragment on several nodes together.
-     *
-     * @param hasLevel4 whether streams name their exchanges, and joins never skip one. A node of release 0.5.0 does neither.
-     */
-    public record Stage(long id, List<Integer> nodeIds, boolean hasLevel4) {}
+    /** One attempt to run a fragment on several nodes together. */
+    public record Stage(long id, List<Integer> nodeIds) {}
 
     public Fragment withStage(@Nullable Stage newStage) {
         return new Fragment(plan, broadcasts, filters, maxGroupCount, isCollected, newStage);

@@ -31,14 +31,6 @@ record FragmentDispatch(Gather gather, boolean isCollected, GatewayServices gate
 
     @SuppressWarnings("ReferenceEquality")
     void executeGather(NodeRun run) {
-        Broadcast unsafe = gateway.maySkipExchanges() ? SkippableExchanges.findBroadcast(gather.input()) : null;
-        if (unsafe != null) {
-            joinOnGateway(
-                    new BroadcastFallback(
-                            gather, unsafe, run.executor().getRuntime().counters()),
-                    run);
-            return;
-        }
         BroadcastFallback fallback;
         try (NodeContext context = run.executor().createContext(gather)) {
             executeAsPlanned(new NodeRun(run.executor(), run.scope(), context, run.filters(), run.sinks()));

@@ -18,11 +18,6 @@ public interface GatewayServices {
     /** Returns the names of the sources in the query's snapshot. */
     List<String> listSourceNames();
 
-    /** Returns whether a stage can include a node of release 0.5.0, which has {@link SkippableExchanges}. */
-    default boolean maySkipExchanges() {
-        return false;
-    }
-
     /** Returns the first column of each secondary index of a table. */
     default List<Integer> listIndexedColumnIds(int tableId) {
         return List.of();

@@ -161,7 +161,7 @@ public final class PlanExecutor {
     /** Returns whether other nodes wait for this one to run {@code input}, even if it needs none of its rows. */
     boolean isAwaitedByPeers(PlanNode input) {
         Fragment.Stage stage = fragment == null ? null : fragment.stage();
-        return stage != null && (stage.hasLevel4() ? PlanNodes.hasExchange(input) : input instanceof Exchange);
+        return stage != null && PlanNodes.hasExchange(input);
     }
 
     RowProducer createProducer(PlanNode node, ExecutionScope scope) {

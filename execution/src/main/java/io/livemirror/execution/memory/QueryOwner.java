@@ -15,7 +15,7 @@ public record QueryOwner(
         ResourceShare share, int memoryPercent, boolean countsAsRunning, long startMicros, int preemptionCount) {
     public static final int ENCODED_BYTES = 5 * Integer.BYTES + Long.BYTES;
 
-    /** The owner of internal queries, and of other gateways' fragments below feature level 3. */
+    /** The owner of internal queries. */
     public static final QueryOwner SYSTEM = new QueryOwner(ResourceShare.SYSTEM, 100, false, 0, 0);
 
     public static QueryOwner readFrom(ByteBuffer message) {

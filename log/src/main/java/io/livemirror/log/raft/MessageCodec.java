@@ -17,7 +17,6 @@ final class MessageCodec {
     private static final byte REMOVE = 6;
     private static final byte NOTICE = 7;
     private static final byte RELAY = 8;
-    /** Needs feature level 2. */
     private static final byte WITNESS = 9;
 
     /** Marks the type of a message whose fields follow a digest. Only logs at feature level 2 have digests. */
@@ -26,7 +25,7 @@ final class MessageCodec {
     /** Marks the type of a vote that ends with {@link TailDigests}. */
     private static final int TAIL_FLAG = 0x20;
 
-    /** Marks the type of an unsynced vote, which needs feature level 2. */
+    /** Marks the type of an unsynced vote. */
     private static final int UNSYNCED_FLAG = 0x40;
 
     private static final int MAX_FIXED_BYTES = 72;

@@ -57,7 +57,6 @@ public final class ReplicatedLog implements Closeable {
     private IntConsumer unknownGroupHandler = _ -> {};
     private long nextTickNanos;
     private long nextDeadlineNanos;
-    private boolean hasFeatureLevel2;
     private boolean stopping;
     private boolean diskStalled;
 
@@ -115,11 +114,6 @@ public final class ReplicatedLog implements Closeable {
     /** Sets the check that the disk has room for new data. While it fails, the log counts as full. */
     public void setDiskSpaceCheck(BooleanSupplier check) {
         space.setDiskSpaceCheck(check);
-    }
-
-    /** Sets whether all nodes can decode the messages that release 0.4.0 has added. */
-    public void setFeatureLevel2(boolean isEnabled) {
-        hasFeatureLevel2 = isEnabled;
     }
 
     /** Discards a group for ever. */
@@ -279,7 +273,7 @@ public final class ReplicatedLog implements Closeable {
 
     /** Returns whether members send {@link Message.Witness} and unsynced votes, instead of waiting for their disk. */
     boolean sendsUnsyncedResults() {
-        return diskStalled && hasFeatureLevel2;
+        return diskStalled;
     }
 
     /** Returns whether {@code peerId} has refused a connection since its last message. */

@@ -6,7 +6,6 @@ import io.livemirror.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,6 @@ public class ChangeBatchBuilder {
     private static final int MAX_RETAINED_BUFFER_BYTES = 4 * SPLIT_BATCH_BYTES;
 
     private final BatchConsumer consumer;
-    private final IntSupplier featureLevelSupplier;
     private final Int2ObjectHashMap<TableBuffer> tablesById = new Int2ObjectHashMap<>();
     private final List<TableBuffer> changedTables = new ArrayList<>();
     private BatchOutput output = new BatchOutput();
@@ -58,14 +56,9 @@ public class ChangeBatchBuilder {
     private boolean hasUnflushedRecords;
     private boolean requiresCurrentDefinitions;
 
-    /** Creates a builder of the newest format, whose heartbeats cover {@code coveredSequence} until a transaction begins. */
+    /** Creates a builder whose heartbeats cover {@code coveredSequence} until a transaction begins. */
     public ChangeBatchBuilder(long coveredSequence, BatchConsumer consumer) {
-        this(coveredSequence, () -> ChangeBatchCodec.TYPED_FEATURE_LEVEL, consumer);
-    }
 
-    /** Like the above, but each batch has a format that the nodes of the supplied feature level read. */
-    public ChangeBatchBuilder(long coveredSequence, IntSupplier featureLevelSupplier, BatchConsumer consumer) {
-        this.featureLevelSupplier = featureLevelSupplier;
         this.consumer = consumer;
         firstSequence = coveredSequence + 1;
     }
@@ -138,8 +131,7 @@ public class ChangeBatchBuilder {
             throw new IllegalArgumentException("key and row have different table definitions");
         }
         TableBuffer table = prepareTable(row.getSchema());
-        boolean mayOmitKeyColumns = featureLevelSupplier.getAsInt() >= ChangeBatchCodec.OMITTED_KEYS_FEATURE_LEVEL;
-        if (!finishChange(table, table.appendUpdate(key, row, mayOmitKeyColumns, transactionCount - 1))) {
+        if (!finishChange(table, table.appendUpdate(key, row, transactionCount - 1))) {
             update(key, row);
         } else if (listener != null) {
             listener.onRowChange(row.getSchema(), key, row);
@@ -304,15 +296,10 @@ public class ChangeBatchBuilder {
                 isInTransaction,
                 Arrays.copyOf(commitTimestamps, transactionCount),
                 heartbeatTimestamp);
-        boolean omitsKeyColumns = false;
-        for (TableBuffer table : changedTables) {
-            omitsKeyColumns |= table.omitsKeyColumns();
-        }
-        boolean isTyped = featureLevelSupplier.getAsInt() >= ChangeBatchCodec.TYPED_FEATURE_LEVEL;
-        ChangeBatchCodec.writeHeader(header, decodedBytes, isTyped, omitsKeyColumns, output);
+        ChangeBatchCodec.writeHeader(header, decodedBytes, output);
         output.writeUnsigned(requiresCurrentDefinitions ? 1 : 0);
         output.writeUnsigned(changedTables.size());
-        changedTables.forEach(table -> table.drainTo(output, isTyped ? encoder : null, commitTimestamps));
+        changedTables.forEach(table -> table.drainTo(output, encoder, commitTimestamps));
         changedTables.clear();
         if (isInTransaction) {
             fragmentIndex = transactionCount == 1 ? fragmentIndex + 1 : 1;
@@ -327,9 +314,7 @@ public class ChangeBatchBuilder {
         decodedBytes = 0;
         hasUnflushedRecords = false;
         byte[] encodedBatch = output.finish();
-        if (isTyped) {
-            ChangeBatchCodec.writeChecksum(encodedBatch);
-        }
+        ChangeBatchCodec.writeChecksum(encodedBatch);
         if (bufferBytes > MAX_RETAINED_BUFFER_BYTES) {
             tablesById.clear();
             output = new BatchOutput();

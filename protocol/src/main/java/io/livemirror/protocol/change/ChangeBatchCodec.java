@@ -39,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeBatchCodec {
     public static final int MAX_BATCH_BYTES = 32 << 20;
 
-    static final int OMITTED_KEYS_FEATURE_LEVEL = 2;
-    static final int TYPED_FEATURE_LEVEL = 3;
-
     private static final int FORMAT_VERSION = 2;
     private static final int OMITTED_KEYS_FORMAT_VERSION = 3;
     private static final int TYPED_FORMAT_VERSION = 4;
@@ -120,10 +117,8 @@ public final class ChangeBatchCodec {
         return (1L << Integer.SIZE) | checksum.getValue();
     }
 
-    static void writeHeader(
-            BatchHeader header, int decodedBytes, boolean isTyped, boolean omitsKeyColumns, BatchOutput output) {
-        output.writeUnsigned(
-                isTyped ? TYPED_FORMAT_VERSION : omitsKeyColumns ? OMITTED_KEYS_FORMAT_VERSION : FORMAT_VERSION);
+    static void writeHeader(BatchHeader header, int decodedBytes, BatchOutput output) {
+        output.writeUnsigned(TYPED_FORMAT_VERSION);
         output.writeUnsigned(decodedBytes);
         output.writeUnsigned(header.firstSequence());
         output.writeUnsigned(header.fragmentIndex());

@@ -29,8 +29,7 @@ final class ChangeRowBuffer {
     private final int[] dataLengthByPosition;
     private long[] values;
     private byte[] states;
-    private long[] columnValues = new long[INITIAL_ROW_CAPACITY];
-    private long[] columnStates = new long[INITIAL_ROW_CAPACITY];
+    private int rowCapacity = INITIAL_ROW_CAPACITY;
     private int rowCount;
 
     ChangeRowBuffer(TableSchema schema, int[] columnIndexes, LongConsumer growthListener) {
@@ -53,7 +52,7 @@ final class ChangeRowBuffer {
 
     /** Appends the columns of {@code row}, and returns the bytes that they take when decoded. */
     int appendRow(ChangeRow row) {
-        if (rowCount == columnValues.length) {
+        if (rowCount == rowCapacity) {
             growArrays();
         }
         int offset = rowCount++ * columns.length;
@@ -79,16 +78,7 @@ final class ChangeRowBuffer {
         }
     }
 
-    /** Writes the columns of version 2 or 3, and empties the buffer. */
-    void drainTo(BatchOutput output) {
-        output.writeUnsigned(columns.length);
-        for (int position = 0; position < columns.length; position++) {
-            writeColumn(position, output);
-        }
-        clearRows();
-    }
-
-    /** Writes the columns of version 4, and empties the buffer. */
+    /** Writes the columns, and empties the buffer. */
     void drainTo(BatchOutput output, ColumnEncoder encoder, RowSelection rows) {
         output.writeUnsigned(columns.length);
         for (int position = 0; position < columns.length; position++) {
@@ -115,15 +105,14 @@ final class ChangeRowBuffer {
     }
 
     private long computeArrayBytes() {
-        return Long.BYTES * (values.length + 2L * columnValues.length) + states.length;
+        return (long) Long.BYTES * values.length + states.length;
     }
 
     private void growArrays() {
         growthListener.accept(computeArrayBytes());
         values = Arrays.copyOf(values, 2 * values.length);
         states = Arrays.copyOf(states, values.length);
-        columnValues = new long[2 * rowCount];
-        columnStates = new long[2 * rowCount];
+        rowCapacity *= 2;
     }
 
     private int appendBytes(int position, ChangeRow row, int columnIndex) {
@@ -145,59 +134,6 @@ final class ChangeRowBuffer {
         output.writeUnsigned(columns[position].id());
         output.writeUnsigned(storedTypes[position].getOid());
         output.writeSigned(storedTypes[position].getTypeModifier());
-    }
-
-    private void writeColumn(int position, BatchOutput output) {
-        ColumnSchema column = columns[position];
-        writeIdAndType(position, output);
-        int stateUnion = 0;
-        for (int rowIndex = 0, offset = position; rowIndex < rowCount; rowIndex++, offset += columns.length) {
-            columnValues[rowIndex] = values[offset];
-            stateUnion |= states[offset];
-        }
-        boolean isSparse = (stateUnion & ChangeRow.OMITTED) != 0;
-        output.writeUnsigned(stateUnion | (isSparse ? SentColumn.SPARSE : 0));
-        if (stateUnion != ChangeRow.PRESENT) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                columnStates[rowIndex] = states[rowIndex * columns.length + position];
-            }
-            output.writePacked(columnStates, rowCount);
-            if (isLong(column) && !isSparse) {
-                replaceAbsentValues();
-            }
-        }
-        output.writePacked(columnValues, isSparse ? removeAbsentValues() : rowCount);
-        if (!isLong(column)) {
-            byte[] data = dataByPosition[position];
-            int length = dataLengthByPosition[position];
-            output.writeCompressed(data, length, output.compressBytes(data, length));
-        }
-    }
-
-    /** Keeps only the values of the present rows, and returns their number. */
-    private int removeAbsentValues() {
-        int count = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            columnValues[count] = columnValues[rowIndex];
-            count += SentColumn.countPresent(columnStates[rowIndex]);
-        }
-        return count;
-    }
-
-    /** Gives null rows the value of another row, so that they do not widen the packed range. */
-    private void replaceAbsentValues() {
-        long presentValue = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (columnStates[rowIndex] == ChangeRow.PRESENT) {
-                presentValue = columnValues[rowIndex];
-                break;
-            }
-        }
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            // Nulls are unpredictable, so a mask selects the value instead of a branch.
-            long absentMask = -columnStates[rowIndex] >> 63;
-            columnValues[rowIndex] = (columnValues[rowIndex] & ~absentMask) | (presentValue & absentMask);
-        }
     }
 
     private static boolean isLong(ColumnSchema column) {

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Collects and encodes the changes of one batch to one table. A change that is refused leaves it unchanged. */
 final class TableBuffer {
@@ -36,7 +35,6 @@ final class TableBuffer {
     private long[] operations = new long[16];
     private long[] transactionIndexes = new long[16];
     private int changeCount;
-    private boolean omitsKeyColumns;
 
     /** {@code growthListener} receives each increase of the buffer's heap bytes. */
     TableBuffer(TableSchema schema, LongConsumer growthListener) {
@@ -82,17 +80,13 @@ final class TableBuffer {
         return changeCount == 0;
     }
 
-    boolean omitsKeyColumns() {
-        return omitsKeyColumns;
-    }
-
     /** Each append method returns the bytes that the change takes when decoded. */
     int appendInsert(ChangeRow row, int transactionIndex) {
         return rows.appendRow(completeRow(row, defaults, insertStateMasks))
                 + appendOperation(Operation.INSERT, transactionIndex);
     }
 
-    int appendUpdate(ChangeRow key, ChangeRow row, boolean mayOmitKeyColumns, int transactionIndex) {
+    int appendUpdate(ChangeRow key, ChangeRow row, int transactionIndex) {
         checkKey(key);
         ChangeRow completed = completeRow(row, key, updateStateMasks);
         boolean changesKey = false;
@@ -100,10 +94,9 @@ final class TableBuffer {
             changesKey |= row.differsFrom(key, columnIndex);
         }
         for (int columnIndex : ambiguousKeyIndexes) {
-            if (mayOmitKeyColumns && row.isOmitted(columnIndex)) {
+            if (row.isOmitted(columnIndex)) {
                 completed.copyColumn(row, columnIndex);
                 changesKey = true;
-                omitsKeyColumns = true;
             }
         }
         return rows.appendRow(completed)
@@ -150,8 +143,8 @@ final class TableBuffer {
         }
     }
 
-    /** Writes the table's changes, in version 4 unless {@code encoder} is null, and empties the buffer. */
-    void drainTo(BatchOutput output, @Nullable ColumnEncoder encoder, long[] commitTimestamps) {
+    /** Writes the table's changes and empties the buffer. */
+    void drainTo(BatchOutput output, ColumnEncoder encoder, long[] commitTimestamps) {
         byte[] codes = new byte[changeCount];
         int[] indexes = new int[changeCount];
         for (int index = 0; index < changeCount; index++) {
@@ -166,21 +159,15 @@ final class TableBuffer {
             transactionIndexes[index] -= transactionIndexes[index - 1];
         }
         output.writePacked(transactionIndexes, changeCount);
-        if (encoder == null) {
-            rows.drainTo(output);
-            keys.drainTo(output);
-        } else {
-            RowSelection selection = RowSelection.acquireSelection(changeCount);
-            rows.drainTo(output, encoder, selection.orderRows(codes, indexes, commitTimestamps, false));
-            keys.drainTo(output, encoder, selection.orderRows(codes, indexes, commitTimestamps, true));
-        }
+        RowSelection selection = RowSelection.acquireSelection(changeCount);
+        rows.drainTo(output, encoder, selection.orderRows(codes, indexes, commitTimestamps, false));
+        keys.drainTo(output, encoder, selection.orderRows(codes, indexes, commitTimestamps, true));
         output.writeUnsigned(roundedColumns.cardinality());
         for (int index = roundedColumns.nextSetBit(0); index >= 0; index = roundedColumns.nextSetBit(index + 1)) {
             output.writeUnsigned(index);
         }
         roundedColumns.clear();
         changeCount = 0;
-        omitsKeyColumns = false;
     }
 
     /**

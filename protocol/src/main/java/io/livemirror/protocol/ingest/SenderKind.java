@@ -1,6 +1,6 @@
 package io.livemirror.protocol.ingest;
 
-/** Where a sender's transactions come from. Each kind but {@link #UNSPECIFIED} needs feature level 3. */
+/** Where a sender's transactions come from.  */
 public enum SenderKind {
     /** A sender that does not receive the {@link LoadedSequences}, such as one of release 0.4.0. */
     UNSPECIFIED,

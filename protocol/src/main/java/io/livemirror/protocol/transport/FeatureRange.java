@@ -5,7 +5,7 @@ package io.livemirror.protocol.transport;
  * highest level, and uses the addition only once the cluster's level has reached that.
  */
 public record FeatureRange(int lowestLevel, int highestLevel) {
-    public static final FeatureRange SUPPORTED = new FeatureRange(1, 5);
+    public static final FeatureRange SUPPORTED = new FeatureRange(4, 5);
 
     public boolean containsLevel(int level) {
         return lowestLevel <= level && level <= highestLevel;

@@ -28,8 +28,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each column of each batch draws its own distribution, so that every encoding meets nulls, omissions and extreme values. */
 class BatchFuzzTest {
@@ -60,12 +58,11 @@ class BatchFuzzTest {
     private final Random random = new Random(1);
     private final DecodeArrays arrays = new DecodeArrays();
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void everyValueSurvivesInTheFormatOfTheFeatureLevel(int featureLevel) {
+    @Test
+    void everyValueSurvives() {
         List<String> actual = new ArrayList<>();
-        ChangeBatchBuilder builder = new ChangeBatchBuilder(0, () -> featureLevel, (_, batch) -> {
-            assertThat(batch[0]).isEqualTo((byte) (featureLevel == 2 ? 2 : 4));
+        ChangeBatchBuilder builder = new ChangeBatchBuilder(0, (_, batch) -> {
+            assertThat(batch[0]).isEqualTo((byte) 4);
             actual.addAll(describeBatch(batch, arrays));
         });
         for (int iteration = 0; iteration < 2_000; iteration++) {

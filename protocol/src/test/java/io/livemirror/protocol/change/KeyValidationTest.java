@@ -9,6 +9,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -38,11 +39,25 @@ class KeyValidationTest {
     }
 
     @Test
-    void omitsAKeyColumnOnlyInVersion3AndOnlyIfItsFormCanDiffer() {
-        assertThat(encodeUpdate(DataType.BIGINT, true)[0]).isEqualTo((byte) 2);
-        assertThat(encodeUpdate(DataType.NUMERIC, false)[0]).isEqualTo((byte) 2);
-        byte[] encoded = encodeUpdate(DataType.NUMERIC, true);
-        assertThat(encoded[0]).isEqualTo((byte) 3);
+    void omitsAKeyColumnOnlyIfItsFormCanDiffer() {
+        assertThat(validateBatch(encodeUpdate(DataType.BIGINT), DataType.BIGINT)
+                        .tables()
+                        .getFirst()
+                        .isRowComplete(0))
+                .isTrue();
+        TableChanges changes = validateBatch(encodeUpdate(DataType.NUMERIC), DataType.NUMERIC)
+                .tables()
+                .getFirst();
+        assertThat(changes.isRowComplete(0)).isFalse();
+        assertThat(changes.needsReplacedRow(0)).isFalse();
+    }
+
+    @Test
+    void acceptsAnOmittedKeyColumnOnlyFromVersion3() {
+        // The same update in version 3, which the client of release 0.4.0 sends.
+        byte[] encoded = HexFormat.of()
+                .parseHex(
+                        "03400100000102000001010101040000000201a40d010604000002a40d0100080000010000020101a40d010008000001000001000000000000000000");
         TableChanges changes = validateBatch(encoded, DataType.NUMERIC).tables().getFirst();
         assertThat(changes.isRowComplete(0)).isFalse();
         assertThat(changes.needsReplacedRow(0)).isFalse();
@@ -53,25 +68,24 @@ class KeyValidationTest {
                 .hasMessageContaining("a key value is missing");
     }
 
-    private static byte[] encodeUpdate(DataType type, boolean hasFeatureLevel2) {
+    private static byte[] encodeUpdate(DataType type) {
         ChangeRow key = new ChangeRow(createSchema(type));
         key.setText(0, "1");
         ChangeRow row = new ChangeRow(createSchema(type));
         row.setText(1, "2");
-        return encodeBatch(hasFeatureLevel2, builder -> builder.update(key, row));
+        return encodeBatch(builder -> builder.update(key, row));
     }
 
     private static ChangeBatch validateInsert(DataType type, String key, String value) {
         ChangeRow row = new ChangeRow(createSchema(type));
         row.setText(0, key);
         row.setText(1, value);
-        return validateBatch(encodeBatch(true, builder -> builder.insert(row)), type);
+        return validateBatch(encodeBatch(builder -> builder.insert(row)), type);
     }
 
-    private static byte[] encodeBatch(boolean hasFeatureLevel2, Consumer<ChangeBatchBuilder> changes) {
+    private static byte[] encodeBatch(Consumer<ChangeBatchBuilder> changes) {
         List<byte[]> batches = new ArrayList<>();
-        ChangeBatchBuilder builder =
-                new ChangeBatchBuilder(0, () -> hasFeatureLevel2 ? 2 : 1, (_, encoded) -> batches.add(encoded));
+        ChangeBatchBuilder builder = new ChangeBatchBuilder(0, (_, encoded) -> batches.add(encoded));
         builder.beginTransaction(1, 1);
         changes.accept(builder);
         builder.commit();

@@ -1,7 +1,6 @@
 package io.livemirror.server.backup;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import io.livemirror.catalog.CatalogStore;
 import io.livemirror.cluster.backup.BackupManifest;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record StoredBackup(int formatVersion, BackupManifest manifest, Map<String, StoredObject> objects) {
     static final int FORMAT_VERSION = 3;
 
-    /** Backups that release 0.5.0 may have to read keep this version. */
+    /** Also the version of a backup without named snapshots. */
     private static final int EMBEDDED_SNAPSHOTS_VERSION = 2;
 
     /** The field that every version may have. Decoding it skips the rest. */
@@ -71,18 +70,12 @@ record StoredBackup(int formatVersion, BackupManifest manifest, Map<String, Stor
         };
     }
 
-    /** Uses the lowest format version that has the backup, which is 1 while release 0.3.0 could restore the cluster and would find all its objects. */
+    /** Uses the lowest format version that has the backup. */
     byte[] encodeBackup() throws IOException {
-        if (!manifest.snapshotKeys().isEmpty()) {
-            return ObjectEnvelope.encodeJson(this);
-        }
-        boolean needsVersion2 = CatalogStore.decodeCatalog(manifest.catalog(), "catalog")
-                        .features()
-                        .hasLevel2()
-                || manifest.listKeys().stream()
-                        .anyMatch(key -> !getStoredKey(key).equals(formatPrefix(manifest) + "/" + key));
         return ObjectEnvelope.encodeJson(
-                needsVersion2 ? new StoredBackup(EMBEDDED_SNAPSHOTS_VERSION, manifest, objects) : manifest);
+                manifest.snapshotKeys().isEmpty()
+                        ? new StoredBackup(EMBEDDED_SNAPSHOTS_VERSION, manifest, objects)
+                        : this);
     }
 
     /** Returns the start of the stored keys of all objects of the manifest's incarnation. */

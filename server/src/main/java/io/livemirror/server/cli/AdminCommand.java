@@ -121,11 +121,6 @@ final class AdminCommand {
                             description =
                                     "Also discards each log whose checkpoint the object store has lost, and continues from an older checkpoint.")
                     boolean isFromCheckpoint,
-            @Option(
-                            names = "--current-disks",
-                            description =
-                                    "Declares that no reachable node has restarted on an old copy of its disk. Only a recovery during an upgrade asks for it.")
-                    boolean hasCurrentDisks,
             @Parameters(
                             paramLabel = "SOURCE",
                             arity = "0..*",
@@ -143,10 +138,6 @@ final class AdminCommand {
                 isDryRun,
                 "from_checkpoint",
                 isFromCheckpoint));
-        if (hasCurrentDisks) {
-            // A node of release 0.5.0 rejects this field.
-            request.put("current_disks", true);
-        }
         target.printAction("recover", request);
     }
 

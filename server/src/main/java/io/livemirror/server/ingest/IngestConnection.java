@@ -317,8 +317,8 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
                 catalog.version(),
                 catalog.identity().formatHistoryId(),
                 catalog.features().clusterLevel(),
-                catalog.features().hasLevel3() ? sql.getTablesVersion(catalog) : 0,
-                catalog.features().hasLevel3() ? catalog.identity().listVersionIds() : null,
+                sql.getTablesVersion(catalog),
+                catalog.identity().listVersionIds(),
                 catalog.identity().branchIds());
     }
 

@@ -10,6 +10,7 @@ import io.livemirror.cluster.erasure.ErasureService;
 import io.livemirror.cluster.identity.NodeIdentity;
 import io.livemirror.cluster.identity.NodeRegistration;
 import io.livemirror.cluster.identity.NodeReplacement;
+import io.livemirror.cluster.identity.OfflineUpgrade;
 import io.livemirror.cluster.identity.StoreAdoption;
 import io.livemirror.cluster.placement.Balancer;
 import io.livemirror.cluster.placement.LoadReport;
@@ -149,6 +150,8 @@ final class Node {
         DataDirectory directory = addService(new DataDirectory(config.dataDirectory()));
         ObjectStore objectStore = openObjectStore(directory);
         ConfiguredStoreLocation location = new ConfiguredStoreLocation(config);
+        OfflineUpgrade upgrade = new OfflineUpgrade(objectStore, config.node());
+        upgrade.requireStoppedCluster();
         waitForCatalogDecision(directory, objectStore, location);
         CatalogService catalogs = NodeRegistration.openCatalog(
                 objectStore, directory.getCatalogFile(), config.node().id(), location);
@@ -165,6 +168,7 @@ final class Node {
                         "replace-node",
                         request ->
                                 replacement.replaceNode(request.path("node_id").asInt()));
+        upgrade.raiseFeatureLevel(catalogs);
         UrlCipher cipher = new UrlCipher(objectStore, () -> SecurityDirectory.readSecrets(security));
         cipher.encryptStoredUrls(catalogs);
         Transport transport = startTransport(catalogs);

@@ -64,14 +64,12 @@ public final class Distributor {
 
     private final CardinalityEstimator estimator;
     private final boolean hasSingleSource;
-    private final boolean hasLevel3;
 
     private final long minExchangeRowCount;
 
     /** {@code minExchangeRowCount} is the estimated input from which an operator finishes on all nodes. */
-    public Distributor(int sourceCount, long minExchangeRowCount, boolean hasLevel3, CardinalityEstimator estimator) {
+    public Distributor(int sourceCount, long minExchangeRowCount, CardinalityEstimator estimator) {
         this.estimator = estimator;
-        this.hasLevel3 = hasLevel3;
         this.minExchangeRowCount = minExchangeRowCount;
         hasSingleSource = sourceCount == 1;
     }
@@ -343,13 +341,11 @@ public final class Distributor {
                 && (isLarge(rightInput)
                         || (avoidsTransfer && hasRows(leftInput, minExchangeRowCount / GATHERED_ROW_DIVISOR)))) {
             return exchanges.placeJoin(
-                    probeRowCount / ExchangeJoin.REPLICATION_COST_RATIO,
-                    prefersBroadcast,
-                    hasLevel3 ? probeRowCount : 0);
+                    probeRowCount / ExchangeJoin.REPLICATION_COST_RATIO, prefersBroadcast, probeRowCount);
         }
         if (prefersBroadcast) {
             return left.withPlan(LogicalNode.of(
-                    join, left.plan(), LogicalNode.of(new Broadcast(probeRowCount, hasLevel3), gatherRows(right))));
+                    join, left.plan(), LogicalNode.of(new Broadcast(probeRowCount, true), gatherRows(right))));
         }
         return RowDistribution.ofGateway(LogicalNode.of(join, gatherRows(left), gatherRows(right)));
     }

@@ -112,8 +112,7 @@ public final class CachingQueryPlanner implements QueryPlanner {
                     statement.allocator(),
                     sourceCount,
                     estimator);
-            plan = new Distributor(sourceCount, key.minExchangeRowCount, lookup.hasLevel3(), estimator)
-                    .distributePlan(plan);
+            plan = new Distributor(sourceCount, key.minExchangeRowCount, estimator).distributePlan(plan);
             List<Relation.Column> columns = outputs.stream()
                     .map(column ->
                             new Relation.Column(column.name(), column.value().type()))

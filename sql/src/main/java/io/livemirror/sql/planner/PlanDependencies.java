@@ -45,11 +45,9 @@ final class PlanDependencies {
     private final long createdNanos = System.nanoTime();
     private volatile boolean lacksSample;
     private boolean hasSingleSource;
-    private boolean hasLevel3;
 
     /** Returns a lookup that records into this object, which does not retain {@code lookup}. */
     RelationLookup wrapLookup(RelationLookup lookup) {
-        hasLevel3 = lookup.hasLevel3();
         return wrapLookup(lookup, List.of());
     }
 
@@ -94,11 +92,6 @@ final class PlanDependencies {
                 int sourceCount = lookup.getSourceCount();
                 hasSingleSource = sourceCount == 1;
                 return sourceCount;
-            }
-
-            @Override
-            public boolean hasLevel3() {
-                return hasLevel3;
             }
         };
     }
@@ -163,6 +156,6 @@ final class PlanDependencies {
                 return false;
             }
         }
-        return hasSingleSource == (lookup.getSourceCount() == 1) && hasLevel3 == lookup.hasLevel3();
+        return hasSingleSource == (lookup.getSourceCount() == 1);
     }
 }

@@ -31,9 +31,4 @@ public interface RelationLookup {
 
     /** Returns the number of sources in the catalog. With one source, every join and aggregate is co-located. */
     int getSourceCount();
-
-    /** Returns whether all nodes run feature level 3, so that a plan may use what that level has added. */
-    default boolean hasLevel3() {
-        return true;
-    }
 }

@@ -23,12 +23,12 @@ public final class ObjectEnvelope {
     public static final int BASE_VERSION = 2;
     /** The version of a listing or an index run with keys that are compared by value, which exist only at feature level 2. */
     public static final int VALUE_KEYS_VERSION = 3;
-    /** The version of a manifest with deferred tables and of a change object, which likewise need feature level 2. */
+    /** The version of a manifest with deferred tables and of a change object. */
     public static final int DEFERRAL_VERSION = 3;
-    /** The version of a manifest that names its committed predecessors, which needs feature level 3. */
+    /** The version of a manifest that names its committed predecessors. */
     public static final int PREDECESSORS_VERSION = 4;
 
-    /** The version of an index run with checksums of its pages, which needs feature level 3. */
+    /** The version of an index run with checksums of its pages. */
     public static final int PAGED_RUN_VERSION = 4;
 
     public static final int TRAILER_BYTES = 3 * Integer.BYTES;

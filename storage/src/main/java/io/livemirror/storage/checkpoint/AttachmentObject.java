@@ -29,7 +29,7 @@ final class AttachmentObject {
     /** For the replay thread, at the cut. */
     AttachmentObject(SourceContext source) {
         this.source = source;
-        SnapshotPin pin = source.hasFeatureLevel3().get() ? pinWatermark(source) : null;
+        SnapshotPin pin = pinWatermark(source);
         content = pin == null ? null : source.attachments().startSaving(source.sourceId(), pin);
     }
 

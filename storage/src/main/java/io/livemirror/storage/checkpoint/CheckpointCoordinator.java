@@ -235,7 +235,7 @@ public final class CheckpointCoordinator {
                 needsNewBase || chain == null ? new CheckpointChain(source, term) : chain,
                 last == null ? Map.of() : last.movedFilesByTableId,
                 deferredChanges.captureCut(),
-                source.hasFeatureLevel3().get() ? committedCheckpoints.capturePredecessors() : null,
+                committedCheckpoints.capturePredecessors(),
                 listener.describeLogPosition());
         needsNewBase = false;
         isWriting = true;

@@ -109,8 +109,6 @@ final class CheckpointRestorer {
 
     /** Restores the earlier state of the tables, and replays the changes of those that are readable. */
     private void restoreDeferral(Deferral deferral) throws IOException {
-        // Only feature level 2 writes deferrals.
-        context.hasFeatureLevel2().set(true);
         Map<Integer, TableStore> tablesById = new HashMap<>();
         for (Listing.Entry stored : deferral.tables()) {
             tablesById.put(stored.id(), openTable(stored, true));

@@ -32,7 +32,6 @@ public final class DeferredChanges implements ChangeListener {
     /** A table is recorded for as long as it has this corruption. A truncation, a drop or an operator ends that. */
     private Map<Integer, TableCorruption> corruptionsByTableId = Map.of();
 
-    private volatile boolean isEnabled;
     private boolean isDue;
     private boolean hasUnreadableTable;
     private long unreadableSinceNanos;
@@ -77,11 +76,6 @@ public final class DeferredChanges implements ChangeListener {
         sealedObjects.clear();
     }
 
-    /** Thread-safe. */
-    public void enableDeferral() {
-        isEnabled = true;
-    }
-
     /** Returns whether a table has been unreadable for so long that checkpoints should go on without it. */
     public boolean updateDueState() {
         if (!context.snapshots().hasRepairableTable()) {
@@ -95,7 +89,7 @@ public final class DeferredChanges implements ChangeListener {
         long nowNanos = context.clock().getMonotonicNanos();
         unreadableSinceNanos = hasUnreadableTable ? unreadableSinceNanos : nowNanos;
         hasUnreadableTable = true;
-        isDue = isEnabled && nowNanos - unreadableSinceNanos >= START_DELAY_NANOS;
+        isDue = nowNanos - unreadableSinceNanos >= START_DELAY_NANOS;
         return isDue;
     }
 

@@ -17,15 +17,19 @@ public record ObjectRecovery(SourceObjects objects) {
      * deleted only for a later one. Its position can be an earlier checkpoint's, so it is only a lower bound.
      */
     public @Nullable StoredCheckpoint findNewestCheckpoint() throws IOException {
-        return findCheckpoint(null);
+        return findCheckpoint(null, null);
     }
 
-    /** Skips a manifest that does not match the position before it, unless {@code commitTimestampReader} is null. */
+    /** Skips a manifest that does not match the position before it, unless {@code commitTimestampReader} is null, and all from {@code endName}. */
     @Nullable
-    StoredCheckpoint findCheckpoint(@Nullable ToLongFunction<byte[]> commitTimestampReader) throws IOException {
+    StoredCheckpoint findCheckpoint(
+            @Nullable ToLongFunction<byte[]> commitTimestampReader, @Nullable ObjectName endName) throws IOException {
         List<ObjectName> newestFirst = objects.listObjects().reversed();
         ObjectName checkpoint = null;
         for (ObjectName name : newestFirst) {
+            if (endName != null && name.compareTo(endName) >= 0) {
+                continue;
+            }
             if (name.kind() == ObjectName.Kind.CHECKPOINT) {
                 // A position belongs to the next manifest only. A repaired manifest can lack its own.
                 checkpoint = name;

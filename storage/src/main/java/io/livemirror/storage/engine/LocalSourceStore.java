@@ -265,23 +265,6 @@ final class LocalSourceStore implements SourceStore {
         return purges.renewRequest(request);
     }
 
-    @Override
-    public void enableFeatureLevel2() {
-        if (!context.hasFeatureLevel2().get()) {
-            context.hasFeatureLevel2().set(true);
-        }
-    }
-
-    @Override
-    public void enableFeatureLevel3() {
-        context.hasFeatureLevel3().set(true);
-    }
-
-    @Override
-    public void enableDeferral() {
-        deferredChanges.enableDeferral();
-    }
-
     /**
      * A store without write buffers has nothing to free, and goes on: its log may hold what others wait for. One whose
      * sealed buffers take a quarter of the budget pauses first, so that the others need not.

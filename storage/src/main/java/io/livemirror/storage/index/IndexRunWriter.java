@@ -22,7 +22,6 @@ public final class IndexRunWriter {
     private final ObjectOutput output;
     private final long firstRowId;
     private final long endRowId;
-    private final int formatVersion;
     private final int keyedFilterBits;
     private final RunEntries pending;
     private final List<RunPartition> partitions = new ArrayList<>();
@@ -36,24 +35,13 @@ public final class IndexRunWriter {
      * @param maxEntryCount bounds the entries of the run, in all its files
      * @param tableRowCount the live rows of the table
      */
-    public IndexRunWriter(
-            ObjectOutput output,
-            int formatVersion,
-            long firstRowId,
-            long endRowId,
-            long maxEntryCount,
-            long tableRowCount) {
+    public IndexRunWriter(ObjectOutput output, long firstRowId, long endRowId, long maxEntryCount, long tableRowCount) {
         this.output = output;
-        this.formatVersion = formatVersion;
         this.firstRowId = firstRowId;
         this.endRowId = endRowId;
         pending = new RunEntries((int) Math.min(maxEntryCount, RunPartition.MAX_ENTRY_COUNT));
         // Each run's filter causes as many reads, but nearly all of the memory is that of the largest runs.
         keyedFilterBits = 5 * maxEntryCount > tableRowCount ? 10 : 20 * maxEntryCount > tableRowCount ? 13 : 16;
-    }
-
-    private boolean isLegacy() {
-        return formatVersion < RunFile.VERSION;
     }
 
     long getFirstRowId() {
@@ -84,26 +72,14 @@ public final class IndexRunWriter {
         if (pending.getSize() > 0) {
             writePartition();
         }
-        if (isLegacy()) {
-            for (RunPartition partition : partitions) {
-                writeLongs(partition.minCode, partition.maxCode, partition.entryCount);
-            }
-            writeLongs(firstRowId, endRowId, partitions.size());
-        } else {
-            writePadding();
-            for (byte[] filter : filters) {
-                writePagedBytes(filter, filter.length);
-                writePadding();
-            }
-            writeMetadata();
-        }
-        output.writeTrailer(formatVersion);
-    }
 
-    private void writeLongs(long... values) throws IOException {
-        for (long value : values) {
-            output.writeInteger(value, Long.BYTES);
+        writePadding();
+        for (byte[] filter : filters) {
+            writePagedBytes(filter, filter.length);
+            writePadding();
         }
+        writeMetadata();
+        output.writeTrailer(RunFile.VERSION);
     }
 
     private void writePadding() throws IOException {
@@ -148,12 +124,7 @@ public final class IndexRunWriter {
 
     private void writePartition() throws IOException {
         RunPartition partition = describePartition();
-        byte[] filter = encodeFilterAndDirectory(partition, isLegacy() ? CodeFilter.WORD : CodeFilter.LINE);
-        if (isLegacy()) {
-            output.write(filter);
-        } else {
-            filters.add(filter);
-        }
+        filters.add(encodeFilterAndDirectory(partition));
         byte[] chunk = new byte[Math.min(partition.entryCount, CHUNK_ENTRY_COUNT) * partition.entryBytes + Long.BYTES];
         for (int start = 0; start < partition.entryCount; start += CHUNK_ENTRY_COUNT) {
             int count = Math.min(CHUNK_ENTRY_COUNT, partition.entryCount - start);
@@ -168,9 +139,6 @@ public final class IndexRunWriter {
         int entryCount = pending.getSize();
         long minCode = pending.getCode(0);
         long maxCode = pending.getCode(entryCount - 1);
-        if (isLegacy()) {
-            return RunPartition.createLegacy(minCode, maxCode, entryCount, firstRowId, endRowId);
-        }
         long minRowId = Long.MAX_VALUE;
         long maxRowId = 0;
         for (int index = 0; index < entryCount; index++) {
@@ -189,7 +157,8 @@ public final class IndexRunWriter {
                 Math.ceilDiv(filterBits, CodeFilter.LINE.getBlockBytes() * Byte.SIZE));
     }
 
-    private byte[] encodeFilterAndDirectory(RunPartition partition, CodeFilter filter) {
+    private byte[] encodeFilterAndDirectory(RunPartition partition) {
+        CodeFilter filter = CodeFilter.LINE;
         long[] words = new long[partition.filterBlockCount * filter.blockWordCount];
         char[] bucketStarts = new char[partition.getBucketCount() + 1];
         for (int index = 0; index < partition.entryCount; index++) {

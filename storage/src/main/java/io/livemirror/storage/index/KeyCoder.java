@@ -3,7 +3,6 @@ package io.livemirror.storage.index;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.ScatteredReader;
 import io.livemirror.core.encoding.VectorBuffer;
-import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
@@ -101,14 +100,6 @@ public final class KeyCoder {
     /** Returns whether {@code other}, a coder of the same table, gives every key the same code. */
     public boolean hasSameFormat(KeyCoder other) {
         return format == other.format;
-    }
-
-    /** Returns the version of the envelope of a run with this coder's codes. */
-    public int getRunFormatVersion(boolean hasFeatureLevel3) {
-        if (hasFeatureLevel3) {
-            return RunFile.VERSION;
-        }
-        return format == 0 ? ObjectEnvelope.BASE_VERSION : ObjectEnvelope.VALUE_KEYS_VERSION;
     }
 
     /** Returns whether the entries of {@code run} have this coder's format. */

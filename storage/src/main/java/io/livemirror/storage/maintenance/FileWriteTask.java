@@ -88,12 +88,8 @@ public final class FileWriteTask extends RowGroupReplacement {
             return false;
         }
         try {
-            FileData.writeFile(
-                    output,
-                    chooseSchema(selections),
-                    symbolsByColumnId,
-                    context.hasFeatureLevel3().get(),
-                    selections);
+            FileData.writeFile(output, chooseSchema(selections), symbolsByColumnId, selections);
+
         } finally {
             context.budget().getSymbolBudget().recordWrite(table.getSymbolsByColumnId());
         }

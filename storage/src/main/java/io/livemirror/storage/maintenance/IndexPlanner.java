@@ -32,8 +32,7 @@ public final class IndexPlanner {
 
     /** Returns whether the new runs of a table store its hashed keys, which saves a read per lookup and triples their size. */
     static boolean storesKeys(SourceContext context, long rowCount) {
-        return context.hasFeatureLevel3().get()
-                && rowCount > context.configuration().memoryLimitBytes() / MEMORY_BYTES_PER_CONFIRMED_ROW;
+        return rowCount > context.configuration().memoryLimitBytes() / MEMORY_BYTES_PER_CONFIRMED_ROW;
     }
 
     /** Returns how many live rows outside runs a table may have at {@code indexPressure}. */

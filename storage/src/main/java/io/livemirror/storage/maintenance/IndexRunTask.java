@@ -153,14 +153,10 @@ public final class IndexRunTask implements Task {
             Destination destination,
             EntryWriter entryWriter) {
         long timestamp = context.snapshots().getHorizon();
-        int formatVersion = table.getVersion()
-                .keyCoder()
-                .getRunFormatVersion(context.hasFeatureLevel3().get());
         long rowCount = countRows(context, table);
         RunSupplier supplier = () -> {
             try (ObjectOutput output = context.objects().createOutput()) {
-                IndexRunWriter writer =
-                        new IndexRunWriter(output, formatVersion, firstRowId, endRowId, maxEntryCount, rowCount);
+                IndexRunWriter writer = new IndexRunWriter(output, firstRowId, endRowId, maxEntryCount, rowCount);
                 long maxCode = entryWriter.writeEntries(writer, timestamp);
                 writer.finishRun();
                 if (destination.term == null) {

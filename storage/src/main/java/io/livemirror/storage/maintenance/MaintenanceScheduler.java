@@ -216,9 +216,7 @@ public final class MaintenanceScheduler {
             historyBytes += entry.historyBytes;
         }
         source.snapshots().releaseUnpinnedParts();
-        if (source.hasFeatureLevel2().get()) {
-            source.snapshots().pruneDroppedTables();
-        }
+        source.snapshots().pruneDroppedTables();
         List<RetiredGroup> retiredGroups = source.snapshots().getRetiredParts().listGroups();
         if (!retiredGroups.isEmpty()) {
             historyBytes +=

@@ -85,17 +85,6 @@ public final class FileData extends RowData implements VerifiedCopy {
             @Nullable Map<Integer, SymbolTable> symbolsByColumnId,
             List<RowSelection> selections)
             throws IOException {
-        writeFile(output, schema, symbolsByColumnId, true, selections);
-    }
-
-    /** Like the above. A file that other nodes read may use {@code packsBits} only at feature level 3. */
-    public static void writeFile(
-            OutputStream output,
-            TableSchema schema,
-            @Nullable Map<Integer, SymbolTable> symbolsByColumnId,
-            boolean packsBits,
-            List<RowSelection> selections)
-            throws IOException {
         long[] rowIds =
                 new long[selections.stream().mapToInt(RowSelection::getRowCount).sum()];
         int rowCount = 0;
@@ -104,7 +93,7 @@ public final class FileData extends RowData implements VerifiedCopy {
             rowCount += selection.getRowCount();
         }
         writeColumns(
-                new DataFileWriter(output, rowIds.length, symbolsByColumnId, packsBits),
+                new DataFileWriter(output, rowIds.length, symbolsByColumnId),
                 schema,
                 rowIds,
                 column -> selections.stream()
@@ -123,7 +112,7 @@ public final class FileData extends RowData implements VerifiedCopy {
             long[] rowIds,
             Function<ColumnSchema, List<ColumnSlice>> columnReader)
             throws IOException {
-        writeColumns(new DataFileWriter(output, rowIds.length, symbolsByColumnId, true), schema, rowIds, columnReader);
+        writeColumns(new DataFileWriter(output, rowIds.length, symbolsByColumnId), schema, rowIds, columnReader);
     }
 
     private static void writeColumns(

@@ -31,10 +31,10 @@ final class EpochList extends AbstractList<TableEpoch> implements RandomAccess {
                 : new EpochList(epochs.subList(0, lastIndex).toArray(TableEpoch[]::new), lastIndex, epochs.getLast());
     }
 
-    /** Returns a list that ends with {@code epoch}, which replaces a last one with the same timestamp and floor. With {@code mergesEqualEpochs}, both are omitted if that leaves the table as the epoch before them has it. */
-    EpochList appendEpoch(TableEpoch epoch, boolean mergesEqualEpochs) {
+    /** Returns a list that ends with {@code epoch}, which replaces a last one with the same timestamp and floor. Both are omitted if that leaves the table as the epoch before them has it. */
+    EpochList appendEpoch(TableEpoch epoch) {
         if (lastEpoch.timestamp() == epoch.timestamp() && lastEpoch.floorRowId() == epoch.floorRowId()) {
-            return mergesEqualEpochs && lastIndex > 0 && epoch.hasSameState(get(lastIndex - 1))
+            return lastIndex > 0 && epoch.hasSameState(get(lastIndex - 1))
                     ? new EpochList(earlierEpochs, lastIndex - 1, get(lastIndex - 1))
                     : new EpochList(earlierEpochs, lastIndex, epoch);
         }

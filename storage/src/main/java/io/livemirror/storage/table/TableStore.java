@@ -39,7 +39,7 @@ public final class TableStore {
 
     /** Repeated truncations at one timestamp raise the floor once per this many row ids. */
     private static final int FLOOR_STEP_ROW_COUNT = 256;
-    /** At feature level 2, truncations raise the floor once per this interval, and once per write buffer. */
+    /** Truncations raise the floor once per this interval, and once per write buffer. */
     private static final long FLOOR_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(1);
     /** A block of defaults of this many ASCII characters still fits a dictionary's path through the file writer. */
     private static final int MAX_COPIED_DEFAULT_LENGTH = 512;
@@ -446,8 +446,7 @@ public final class TableStore {
             return true;
         }
         int bufferRowCount = context.configuration().maxBufferRowCount();
-        return context.hasFeatureLevel2().get()
-                && epoch.timestamp() / FLOOR_INTERVAL_MICROS == timestamp / FLOOR_INTERVAL_MICROS
+        return epoch.timestamp() / FLOOR_INTERVAL_MICROS == timestamp / FLOOR_INTERVAL_MICROS
                 && epoch.floorRowId() / bufferRowCount == getNextRowId() / bufferRowCount
                 && version.groups().findOverlapping(epoch.floorRowId(), Long.MAX_VALUE).stream()
                         .noneMatch(this::isDamaged);
@@ -533,9 +532,7 @@ public final class TableStore {
     }
 
     private void appendEpoch(TableEpoch epoch) {
-        // The last epoch decides the next floor, on which a replica of release 0.3.0 must agree.
-        setEpochs(EpochList.copyEpochs(version.epochs())
-                .appendEpoch(epoch, context.hasFeatureLevel2().get()));
+        setEpochs(EpochList.copyEpochs(version.epochs()).appendEpoch(epoch));
     }
 
     private long publishVersion(TableVersion next) {

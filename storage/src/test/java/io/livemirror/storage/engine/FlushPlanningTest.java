@@ -14,6 +14,7 @@ import io.livemirror.storage.table.TableStore;
 import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Each truncation leaves an epoch and a row group while the horizon stands still. One flush must not visit them all. */
@@ -26,6 +27,9 @@ class FlushPlanningTest extends ReplicaPairTest {
     void readsFewRowGroupsAndEpochs() {
         for (int key = 0; key < TRUNCATION_COUNT; key++) {
             int rowKey = key;
+            // The truncations of one minute would share a floor.
+            source.beginTransaction(TimeUnit.MINUTES.toMicros(1));
+            source.commitTransaction();
             pair.commitChanges(() -> {
                 source.insertRow(TABLE_ID, createRow(rowKey, "created"));
                 source.truncateTable(TABLE_ID);

@@ -73,8 +73,8 @@ class IndexRunTest {
             long minCode = Long.MIN_VALUE;
             do {
                 try (ObjectOutput output = spills.createOutput()) {
-                    IndexRunWriter writer = new IndexRunWriter(
-                            output, version, FIRST_ROW_ID, FIRST_ROW_ID + rowCount, rowCount, rowCount);
+                    IndexRunWriter writer =
+                            new IndexRunWriter(output, FIRST_ROW_ID, FIRST_ROW_ID + rowCount, rowCount, rowCount);
                     // After the last segment, the sum wraps around.
                     minCode = 1
                             + RunMerger.mergeRuns(
@@ -113,8 +113,7 @@ class IndexRunTest {
     /** The checksums are those of the files that release 0.4.0 writes for the same entries, which the other tests therefore read. */
     @ParameterizedTest
     @CsvSource({"ASCENDING, 765794064", "RANDOM, -944473846", "EXTREME, 177543008", "COLLIDING, -1728426089"})
-    void writesTheFilesOfTheLastReleaseBelowFeatureLevel3(Codes codes, int checksum, @TempDir Path directory)
-            throws IOException {
+    void legacyWriterWritesTheFilesOfItsRelease(Codes codes, int checksum, @TempDir Path directory) throws IOException {
         try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
                 IndexRun run = writeRun(spills, codes, ObjectEnvelope.BASE_VERSION, 0);
                 Arena arena = Arena.ofConfined()) {
@@ -182,15 +181,15 @@ class IndexRunTest {
         LongStream.range(firstOffset, firstOffset + RUN_ROW_COUNT)
                 .forEach(offset -> entries.addEntry(codes.function.applyAsLong(offset), FIRST_ROW_ID + offset));
         try (ObjectOutput output = spills.createOutput()) {
-            IndexRunWriter writer = new IndexRunWriter(
-                    output,
-                    version,
-                    FIRST_ROW_ID + firstOffset,
-                    FIRST_ROW_ID + firstOffset + RUN_ROW_COUNT,
-                    RUN_ROW_COUNT,
-                    RUN_ROW_COUNT);
-            writer.writeEntries(entries);
-            writer.finishRun();
+            long firstRowId = FIRST_ROW_ID + firstOffset;
+            if (version == RunFile.VERSION) {
+                IndexRunWriter writer = new IndexRunWriter(
+                        output, firstRowId, firstRowId + RUN_ROW_COUNT, RUN_ROW_COUNT, RUN_ROW_COUNT);
+                writer.writeEntries(entries);
+                writer.finishRun();
+            } else {
+                LegacyRunWriter.writeRun(output, entries, firstRowId, firstRowId + RUN_ROW_COUNT);
+            }
             return openRun(output);
         }
     }

@@ -154,7 +154,7 @@ class RunFileTest {
         try (SpillDirectory spills = new SpillDirectory(Disk.LOCAL, directory.resolve("spill"), 1 << 16);
                 ObjectOutput output = spills.createOutput();
                 Arena arena = Arena.ofConfined()) {
-            IndexRunWriter writer = new IndexRunWriter(output, RunFile.VERSION, 0, entryCount, entryCount, entryCount);
+            IndexRunWriter writer = new IndexRunWriter(output, 0, entryCount, entryCount, entryCount);
             writer.writeEntries(entries);
             writer.finishRun();
             try (ReadableFile file = output.openLocalFile()) {

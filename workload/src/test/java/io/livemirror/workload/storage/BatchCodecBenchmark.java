@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * Measures the size of one of the benchmark's 48 sources' batches, and the time to encode, validate and decode them.
- * Arguments: DEFAULT or DIVERSE, preloaded rows, changes per second, feature level, microseconds per batch.
+ * Arguments: DEFAULT or DIVERSE, preloaded rows, changes per second, microseconds per batch.
  */
 public final class BatchCodecBenchmark {
     private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
@@ -34,9 +34,9 @@ public final class BatchCodecBenchmark {
                 EPOCH_MICROS,
                 0,
                 WorkloadKind.valueOf(arguments[0]));
-        long batchMicros = Long.parseLong(arguments[4]);
+        long batchMicros = Long.parseLong(arguments[3]);
         List<byte[]> batches = new ArrayList<>();
-        EncodingSink sink = new EncodingSink(Integer.parseInt(arguments[3]), (_, encoded) -> batches.add(encoded));
+        EncodingSink sink = new EncodingSink((_, encoded) -> batches.add(encoded));
         SourceGenerator generator = new SourceGenerator(workload, SOURCE_INDEX);
         generator.generateUntil(EPOCH_MICROS, sink);
         sink.sendHeartbeat(EPOCH_MICROS);

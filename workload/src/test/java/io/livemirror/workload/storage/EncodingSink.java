@@ -25,10 +25,6 @@ final class EncodingSink implements ChangeSink {
         builder = new ChangeBatchBuilder(0, consumer);
     }
 
-    EncodingSink(int featureLevel, ChangeBatchBuilder.BatchConsumer consumer) {
-        builder = new ChangeBatchBuilder(0, () -> featureLevel, consumer);
-    }
-
     private static TableSchema createSchema(Table table) {
         List<ColumnSchema> columns = table.getColumns().stream()
                 .map(column ->

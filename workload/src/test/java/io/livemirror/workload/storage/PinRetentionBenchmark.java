@@ -80,8 +80,6 @@ public final class PinRetentionBenchmark implements Clock, StoreListener, Servin
                 this,
                 tasks::add);
         store = engine.openStore(0, null, this);
-        store.enableFeatureLevel2();
-        store.enableFeatureLevel3();
         EncodingSink.SCHEMAS.forEach(store::defineTable);
         store.setUploadTerm(1);
         pins = new ClusterPins(this, new SteadyClock(this), Set.of(1), this, engine, tasks::add);

@@ -216,8 +216,6 @@ public final class ReplayBenchmark implements Clock {
             nextCheckpointMicros = CHECKPOINT_MICROS * index / workload.sourceCount();
             for (int replica = 0; replica < 2; replica++) {
                 stores.add(engine.openStore(index, null, this));
-                stores.getLast().enableFeatureLevel2();
-                stores.getLast().enableFeatureLevel3();
                 EncodingSink.SCHEMAS.forEach(stores.getLast()::defineTable);
             }
             stores.getFirst().setUploadTerm(1);

@@ -32,7 +32,7 @@ public final class SourceEntryCodec {
     /** Likewise, of a {@link SourceEntry.Tables} that {@linkplain SourceEntry.Tables#hasValueKeys needs it}. */
     private static final byte VALUE_KEYS_VERSION = 3;
 
-    /** The version of a file load's Open entry, and of each snapshot with a load. It needs feature level 3. */
+    /** The version of a file load's Open entry, and of each snapshot with a load. */
     private static final byte FILE_LOAD_VERSION = 4;
 
     private static final byte CHANGES = 1;

@@ -71,26 +71,6 @@ public record MemberReport(
                         && UploadTerms.computeTerm(lastTerm, lastIndex) >= checkpoint.getUploadTerm());
     }
 
-    /** Returns the report that release 0.3.0 reads. */
-    public MemberReport withoutRaftState() {
-        return new MemberReport(
-                sourceId,
-                nodeId,
-                epoch,
-                lastTerm,
-                lastIndex,
-                sequence,
-                watermarkMicros,
-                finished,
-                checkpointName,
-                voterIds,
-                suspect,
-                leading,
-                hasQuorum,
-                serving,
-                null);
-    }
-
     @JsonIgnore
     public boolean isConfirmedVoter() {
         return raftState != null && raftState.confirmed() && voterIds.contains(nodeId);

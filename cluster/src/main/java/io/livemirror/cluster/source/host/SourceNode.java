@@ -323,7 +323,7 @@ public final class SourceNode implements IngestService, ServingStores {
     public List<CommitPosition> listPartialCommits() {
         return replicas.values().stream()
                 .map(SourceReplica::getGroup)
-                .filter(group -> group.hasAbsentVoter() && catalog.features().hasLevel2())
+                .filter(RaftGroup::hasAbsentVoter)
                 .map(group -> new CommitPosition(
                         group.getGroupId(),
                         group.getLog().getEntryTerm(group.getCommitIndex()),
@@ -515,7 +515,6 @@ public final class SourceNode implements IngestService, ServingStores {
 
     private void applyCatalog(Catalog newer) {
         catalog = newer;
-        log.setFeatureLevel2(newer.features().hasLevel2());
         exchange.setCatalog(newer);
         objects.setCatalog(newer);
         for (int sourceId : List.copyOf(replicas.keySet())) {

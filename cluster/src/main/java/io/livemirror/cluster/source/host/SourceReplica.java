@@ -3,7 +3,6 @@ package io.livemirror.cluster.source.host;
 import io.livemirror.catalog.Placement;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
-import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceState;
@@ -205,7 +204,7 @@ final class SourceReplica {
                 definition.id(),
                 isVoting(),
                 isServing(),
-                !isWarm() && node.getCatalog().features().hasLevel3(),
+                !isWarm(),
                 group.hasQuorum() ? group.getLog().getVoterIds() : List.of());
     }
 
@@ -249,12 +248,6 @@ final class SourceReplica {
         long backlogBytes = 0;
         if (session != null) {
             SourceStore store = session.findStore();
-            if (store != null && node.getCatalog().features().hasLevel2()) {
-                store.enableFeatureLevel2();
-            }
-            if (store != null && node.getCatalog().features().hasLevel3()) {
-                store.enableFeatureLevel3();
-            }
             session.setBackupWait(node.getHoldDurationMicros());
             session.advanceReplay(control, computeHorizon(store));
             publishStore(session.findCurrentStore());
@@ -471,10 +464,7 @@ final class SourceReplica {
     private boolean cannotWriteCheckpoint() {
         return failure != null
                 || (session == null && group.isLeader() && group.computeRetention() > MAX_RETENTION_WITHOUT_SESSION)
-                || (session != null && session.findStore() == null)
-                || (session != null
-                        && session.hasUnreadableTable()
-                        && !node.getCatalog().features().hasLevel2());
+                || (session != null && session.findStore() == null);
     }
 
     private void repairCorruption() {
@@ -483,10 +473,6 @@ final class SourceReplica {
             return;
         }
         nextRepairMicros = node.getClock().getMicros() + REPAIR_RETRY_MICROS;
-        SourceStore store = damaged.findStore();
-        if (store != null && node.getCatalog().features().hasLevel2()) {
-            store.enableDeferral();
-        }
         List<ObjectName> names = damaged.listDamagedObjects();
         LOGGER.error(
                 "Trying to repair objects={} of sourceId={}: {}",
@@ -604,11 +590,6 @@ final class SourceReplica {
         error = error == null ? ingest.getAdmission().findError(node.getNodeId()) : error;
         error = error == null && group.isLeader() ? checkpointFailures.findError() : error;
         String stallError = stalls.findError(committed.getState(), session);
-        // A gateway of release 0.3.0 would show this for a source that the other members keep saving.
-        if (SourceStatus.NO_LEADER_ERROR.equals(stallError)
-                && !node.getCatalog().features().hasLevel2()) {
-            stallError = null;
-        }
         return new ReplicaReport(
                 definition.id(),
                 group.getLeaderId(),
@@ -635,9 +616,7 @@ final class SourceReplica {
                         committed.getState().progress().watermarkMicros(),
                         applied.watermarkMicros(),
                         node.getClock().getMicros());
-        return node.getCatalog().features().hasLevel3()
-                ? tail.getLagTracer().computeTrace(node.getClock().getMicros())
-                : null;
+        return tail.getLagTracer().computeTrace(node.getClock().getMicros());
     }
 
     private static TargetMembership createTarget(Placement placement) {

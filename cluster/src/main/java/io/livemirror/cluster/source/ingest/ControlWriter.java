@@ -187,8 +187,7 @@ public final class ControlWriter {
                 && catalog.definitionVersion() <= definitions.catalogVersion()) {
             return true;
         }
-        SourceEntryCodec.EncodedSchemas encoded = SourceEntryCodec.encodeSchemas(
-                changedSchemas, catalog.features().hasLevel2() ? MAX_TABLES_BODY_BYTES : Integer.MAX_VALUE);
+        SourceEntryCodec.EncodedSchemas encoded = SourceEntryCodec.encodeSchemas(changedSchemas, MAX_TABLES_BODY_BYTES);
         isSplitting = encoded.schemaCount() < changedSchemas.size();
         List<TableSchema> schemas = changedSchemas.subList(0, encoded.schemaCount());
         boolean hasValueKeys = schemas.stream().anyMatch(TableSchema::comparesKeysByValue);
@@ -211,11 +210,11 @@ public final class ControlWriter {
 
     /**
      * A connector's database names each key by its stored bytes, and under its own locale it can hold two keys that the mirror
-     * calls equal. A replica of release 0.3.0 compares bytes, and must get the same rows as the others.
+     * calls equal.
      */
     private boolean comparesKeysByValue(Catalog catalog) {
         SourceDefinition source = catalog.sources().get(group.getGroupId());
-        return source != null && source.origin() == null && catalog.features().hasLevel2();
+        return source != null && source.origin() == null;
     }
 
     /** A DDL statement returns once the log has its catalog version, so only the last entry may name that. */

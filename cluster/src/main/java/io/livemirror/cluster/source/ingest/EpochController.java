@@ -215,7 +215,7 @@ final class EpochController {
                 || hasLocalCandidate
                 || control.blocksTransactions()
                 || group.hasPendingMembershipChange()
-                || (!tail.hasDigest() && supportsDigests());
+                || !tail.hasDigest();
         if (needsClose && !hasSentOpened) {
             // Nobody knows the epoch's id, so no member can have an item of it.
             tail.appendEntry(new SourceEntry.Close(), LogEntry.NO_BYTES);
@@ -316,12 +316,8 @@ final class EpochController {
                 resumes ? request.streamId() : epochId,
                 environment.random().nextLong(),
                 request.senderKind() == SenderKind.FILE_LOAD);
-        tail.appendOpen(open, senderId != 0 && supportsDigests());
+        tail.appendOpen(open, senderId != 0);
         return open;
-    }
-
-    private boolean supportsDigests() {
-        return environment.catalogs().getCatalog().features().hasLevel2();
     }
 
     private Epoch getEpoch() {

@@ -160,10 +160,7 @@ public final class MemoryAdmission {
         }
         boolean addsManyTables =
                 newTableCount > 0 && epochTableIds.size() + newTableCount > MAX_UNCONFIRMED_TABLE_COUNT;
-        // A member of release 0.3.0 does not vote.
-        return (addsManyTables || hasRecentShortage())
-                && !hasTimedOut
-                && environment.catalogs().getCatalog().features().hasLevel2();
+        return (addsManyTables || hasRecentShortage()) && !hasTimedOut;
     }
 
     private boolean awaitsRestores() {

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
  *
  * @param isDurable whether the snapshot must outlive its replicas' processes, because its query cannot start again
  * @param processId of the session that holds it, or 0
- * @param definitionVersion of the catalog that the snapshot was chosen with, or 0 below feature level 2
- * @param tables those of the statement; all for a transaction, and below feature level 3
+ * @param definitionVersion of the catalog that the snapshot was chosen with
+ * @param tables those of the statement; all for a transaction
  */
 public record SnapshotLease(
         long id,
@@ -42,10 +42,10 @@ public record SnapshotLease(
         return new SnapshotLease(id, timestampMicros, sourceIds, isDurable, processId, 0);
     }
 
-    /** Returns this lease with the definition version of {@code catalog}, if all nodes can decode that. */
+    /** Returns this lease with the definition version of {@code catalog}. */
     public SnapshotLease withCatalog(Catalog catalog) {
-        long version = catalog.features().hasLevel2() ? catalog.definitionVersion() : 0;
-        return new SnapshotLease(id, timestampMicros, sourceIds, isDurable, processId, version, tables);
+        return new SnapshotLease(
+                id, timestampMicros, sourceIds, isDurable, processId, catalog.definitionVersion(), tables);
     }
 
     public SnapshotLease withTables(TableSet newTables) {

@@ -1,6 +1,5 @@
 package io.livemirror.cluster.source.replay;
 
-import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.source.entry.BatchAssembler;
 import io.livemirror.cluster.source.entry.SourceEntry;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
@@ -30,7 +29,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +55,6 @@ public final class ReplaySession {
     private final CommittedLog committed;
     private final LogTail tail;
     private final SteadyClock clock;
-    private final Supplier<Catalog> catalogs;
     private final Replayer replayer;
     private final EntryReader reader;
     /** Has the entries that are read or submitted, and not applied, beyond the group's own window. */
@@ -115,7 +112,6 @@ public final class ReplaySession {
         this.tail = tail;
         log = group.getLog();
         clock = environment.clock();
-        catalogs = environment.catalogs();
         reader = group.createReader();
         entryShare = environment.entryWindow().createShare(group::markChanged);
         assembler = new BatchAssembler(
@@ -179,9 +175,7 @@ public final class ReplaySession {
      * checkpoint has everything before that transaction. They do not depend on its fragments, and its sender may be stalled.
      */
     private void submitControlEntriesEarly() {
-        if (submittedIndex != committed.getBoundaryIndex()
-                || committed.getCheckpointCutIndex() >= submittedIndex
-                || !catalogs.get().features().hasLevel4()) {
+        if (submittedIndex != committed.getBoundaryIndex() || committed.getCheckpointCutIndex() >= submittedIndex) {
             return;
         }
         List<Replayer.Item> items = new ArrayList<>();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param isWarming whether it serves, but not yet at full speed
  * @param catalogVersion the newest that the source's log has saved
  * @param isStarved whether the member would replay faster if other sources were delayed
- * @param trace null unless the member serves, and below feature level 3
+ * @param trace null unless the member serves
  */
 public record ReplicaReport(
         int sourceId,

@@ -21,11 +21,9 @@ final class ReportGroups {
 
     private ReportGroups() {}
 
-    /** Without {@code spreadsAggregators}, groups follow the node ids, and their first two nodes aggregate. */
-    static List<Group> divideNodes(
-            List<NodeDefinition> hosts, List<Integer> subscriberIds, boolean spreadsAggregators) {
-        List<NodeDefinition> ring = spreadsAggregators ? NodeRing.sortNodes(hosts) : hosts;
-        List<String> zones = spreadsAggregators ? NodeRing.listZones(hosts) : List.of();
+    static List<Group> divideNodes(List<NodeDefinition> hosts, List<Integer> subscriberIds) {
+        List<NodeDefinition> ring = NodeRing.sortNodes(hosts);
+        List<String> zones = NodeRing.listZones(hosts);
         int groupCount = ring.size() <= MAX_SINGLE_GROUP_NODE_COUNT ? 1 : (int) Math.sqrt(ring.size());
         List<Group> groups = new ArrayList<>();
         for (int index = 0; index < groupCount; index++) {
@@ -40,7 +38,7 @@ final class ReportGroups {
             }
             int firstId = takeAggregator(candidates, zones, 0);
             // Neighbors on the ring share sources, and no source should have two members with this extra load.
-            Collections.rotate(candidates, spreadsAggregators ? candidates.size() / 2 + 1 : 0);
+            Collections.rotate(candidates, candidates.size() / 2 + 1);
             groups.add(new Group(nodeIds, List.of(firstId, takeAggregator(candidates, zones, 1))));
         }
         return groups;

@@ -58,20 +58,18 @@ record ReportTopology(
     }
 
     static ReportTopology computeFor(int nodeId, Catalog catalog) {
-        // Until then, the topology must be that of release 0.4.0.
-        boolean hasLevel3 = catalog.features().hasLevel3();
         List<NodeDefinition> hosts = catalog.nodes().values().stream()
-                .filter(node -> !hasLevel3 || !node.gatewayOnly())
+                .filter(node -> !node.gatewayOnly())
                 .toList();
         List<Integer> subscriberIds = catalog.nodes().values().stream()
-                .filter(node -> hasLevel3 && node.gatewayOnly())
+                .filter(NodeDefinition::gatewayOnly)
                 .map(NodeDefinition::id)
                 .toList();
         int maxDirectCount = catalog.features().hasLevel5() ? MAX_DIRECT_NODE_COUNT : LEVEL_4_MAX_DIRECT_NODE_COUNT;
         if (hosts.size() <= maxDirectCount || !catalog.nodes().containsKey(nodeId)) {
             return computeDirect(nodeId, hosts, subscriberIds);
         }
-        List<Group> groups = ReportGroups.divideNodes(hosts, subscriberIds, hasLevel3);
+        List<Group> groups = ReportGroups.divideNodes(hosts, subscriberIds);
         Group own = groups.stream()
                 .filter(group -> group.nodeIds().contains(nodeId))
                 .findFirst()
@@ -98,7 +96,7 @@ record ReportTopology(
                 TICK_MICROS_PER_NEIGHBOR * (Math.ceilDiv(hosts.size(), groups.size()) + groups.size() - 1),
                 planeIndex,
                 awaitedIds,
-                hasLevel3 && planeIndex == NO_PLANE && groups.size() > 1
+                planeIndex == NO_PLANE && groups.size() > 1
                         ? groups.get((groups.indexOf(own) + 1) % groups.size()).aggregatorIds()
                         : List.of());
     }

@@ -54,7 +54,7 @@ class DroppedAndMovedSourceTest {
     void liveSourceKeepsTheReplacedObjectsOfABackupUntilThatEnds() throws IOException {
         List<String> heldKeys = store.list("sources/");
         String holdKey = Holds.formatPrefix(sender.sourceId) + "1-backup";
-        new Holds(store).writeHold(holdKey, heldKeys, cluster.getCatalog().features());
+        new Holds(store).writeHold(holdKey, heldKeys);
         sender.reconnect();
         scheduler.runFor(40 * Scheduler.SECOND);
         assertThat(store.list("sources/")).containsAll(heldKeys);

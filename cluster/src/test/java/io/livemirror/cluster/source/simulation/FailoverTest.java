@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long faults delay visibility, in simulated time, and what restarted members may do. */
 @ParameterizedClass
-@ValueSource(ints = {1, 2})
+@ValueSource(ints = {4, 5})
 class FailoverTest {
     @Parameter
     int featureLevel;
@@ -34,7 +34,7 @@ class FailoverTest {
 
     @BeforeEach
     void startSource() {
-        if (featureLevel == 2) {
+        if (featureLevel == 5) {
             cluster.raiseFeatureLevel();
             scheduler.runFor(100 * Scheduler.MILLISECOND);
         }

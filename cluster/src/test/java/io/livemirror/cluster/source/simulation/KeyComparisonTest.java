@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class KeyComparisonTest {
     @Test
-    void onlyAPushedSourceComparesKeysByValueAndOnlyFromFeatureLevel2() {
+    void onlyAPushedSourceComparesKeysByValue() {
         try (SimulatedCluster cluster = new SimulatedCluster(1, 1)) {
             int pushedId = cluster.createSource();
             int followedId = cluster.getCatalog().nextId();
@@ -27,10 +27,7 @@ class KeyComparisonTest {
                     new TableSchema(editor.allocateId(), 1, "public", "person", List.of(key), List.of(1)),
                     List.of(),
                     2)));
-            cluster.scheduler.runFor(3 * Scheduler.SECOND);
-            assertThat(comparesKeysByValue(cluster, pushedId, tableId)).isFalse();
 
-            cluster.raiseFeatureLevel();
             cluster.scheduler.runFor(5 * Scheduler.SECOND);
 
             assertThat(comparesKeysByValue(cluster, pushedId, tableId)).isTrue();

@@ -90,7 +90,12 @@ class LogRetentionTest {
         assertThat(sender.savedSequence).isEqualTo(savedSequence);
         RaftGroup leader = cluster.findLeader(sender.sourceId).findGroup(sender.sourceId);
         assertThat(leader.isLogFull()).isTrue();
-        assertThat(leader.computeRetention()).isBetween(0.95, 1.05);
+        // The log is full once a majority is, so the member with the most padding can exceed its budget.
+        List<Double> retentions = cluster.nodes.stream()
+                .map(node -> node.findGroup(sender.sourceId).computeRetention())
+                .sorted()
+                .toList();
+        assertThat(retentions.get(1)).isBetween(0.95, 1.05);
 
         cluster.objectStore.failureProbability = 0;
         cluster.checkConvergence();

@@ -92,19 +92,17 @@ class ObjectRecoveryTest {
     }
 
     @Test
-    void unreadableSourceStopsOnlyItsOwnSenderUntilAnOperatorDiscardsItsRows() throws IOException {
-        corruptDataFiles();
+    void unreadableSourceKeepsItsObjectsUntilAnOperatorDiscardsItsRows() throws IOException {
+        Map<String, byte[]> dataFiles = corruptDataFiles();
         SimulatedSender other = cluster.addSender();
         cluster.nodes.forEach(SimulatedNode::kill);
-        List<String> keys = listObjects("");
         cluster.nodes.forEach(SimulatedNode::start);
         sender.generates = true;
         scheduler.runFor(300 * Scheduler.SECOND);
-        assertThat(sender.isSaving()).isFalse();
+        assertThat(sender.isSaving()).isTrue();
         assertThat(other.isSaving()).isTrue();
         assertThat(List.of(first, second)).noneMatch(SimulatedNode::isReady);
-        assertThat(listObjects("")).isEqualTo(keys);
-
+        assertThat(listObjects("")).containsAll(dataFiles.keySet());
         cluster.hasDiscardedRows = true;
         assertThat(cluster.findLeader(other.sourceId).process.sourceNode.discardUnreadableRows(other.sourceId))
                 .isFalse();
@@ -120,7 +118,7 @@ class ObjectRecoveryTest {
     }
 
     @Test
-    void unreadableTableStopsNoSenderAtFeatureLevel2() throws IOException {
+    void unreadableTableStopsNoSender() throws IOException {
         cluster.raiseFeatureLevel();
         Map<String, byte[]> originals = corruptDataFiles();
         cluster.nodes.forEach(SimulatedNode::kill);
@@ -163,10 +161,11 @@ class ObjectRecoveryTest {
         assertThat(first.isReady()).isFalse();
 
         second.kill();
-        List<String> manifests = listObjects(".checkpoint");
         scheduler.runFor(300 * Scheduler.SECOND);
-        assertThat(sender.isSaving()).isFalse();
-        assertThat(listObjects(".checkpoint")).isNotEmpty().isSubsetOf(manifests);
+
+        // Its checkpoints defer the table, whose rows the repaired replicas must have.
+        assertThat(sender.isSaving()).isTrue();
+        assertThat(listObjects(".changes")).isNotEmpty();
 
         first.objectStore.zeroedKeys = _ -> false;
         second.start();

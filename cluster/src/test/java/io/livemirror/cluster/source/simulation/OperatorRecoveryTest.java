@@ -10,7 +10,6 @@ import io.livemirror.cluster.source.entry.SourceState;
 import io.livemirror.cluster.source.entry.UploadTerms;
 import io.livemirror.cluster.source.host.MemberReport;
 import io.livemirror.cluster.source.watermark.WatermarkTable;
-import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.storage.object.ObjectName;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -62,7 +61,7 @@ class OperatorRecoveryTest {
         assertThatThrownBy(() -> operator.runCommand(RecoveryRequest.ALL_SOURCES))
                 .hasMessageEndingWith("--lost-nodes 1");
         // The checkers tolerate no loss here, although the command cannot rule one out.
-        assertThat(operator.runCommand(new RecoveryRequest(List.of(), List.of(1), false, false, false)))
+        assertThat(operator.runCommand(new RecoveryRequest(List.of(), List.of(1), false, false)))
                 .singleElement()
                 .asString()
                 .contains("from the log of node 3");
@@ -141,20 +140,11 @@ class OperatorRecoveryTest {
     }
 
     @Test
-    void recoveryFromAShorterLogWaitsForTheUpgradeOfTheSurvivors() {
-        registerEarlierRelease();
+    void recoveryFromAShorterLogStartsAnOffsetEpoch() {
         NodeTurnover turnover = new NodeTurnover(cluster);
         turnover.loseNode(cluster.getNode(1));
         turnover.loseNode(cluster.getNode(2));
-        assertThatThrownBy(() -> operator.recoverSources(1, 2))
-                .hasMessageContaining("nodes [3] run an earlier release")
-                .hasMessageNotContaining("--current-disks");
-        operator.hasCurrentDisks = true;
-        assertThatThrownBy(() -> operator.recoverSources(1, 2))
-                .hasMessageContaining("nodes [3] run an earlier release");
-        operator.hasCurrentDisks = false;
 
-        cluster.updateCatalog(editor -> editor.registerFeatures(3, FeatureRange.SUPPORTED));
         assertThat(operator.recoverSources(1, 2)).singleElement().asString().contains("from the log of node 3");
         assertThat(cluster.getNode(3)
                         .process
@@ -167,36 +157,19 @@ class OperatorRecoveryTest {
         cluster.checkConvergence();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void lossOfOneNodeBesideARestartNeedsTheUpgradeOrCurrentDisks(boolean hasCurrentDisks) {
-        registerEarlierRelease();
+    @Test
+    void lossOfOneNodeBesideARestartIsRecovered() {
         cluster.getNode(2).kill();
         new NodeTurnover(cluster).loseNode(cluster.getNode(1));
         cluster.getNode(2).start();
         scheduler.runFor(3 * Scheduler.SECOND);
 
-        assertThatThrownBy(() -> operator.recoverSources(1))
-                .hasMessageContainingAll("nodes [2, 3] run an earlier release", "--current-disks");
-
-        operator.hasCurrentDisks = hasCurrentDisks;
-        if (!hasCurrentDisks) {
-            cluster.updateCatalog(editor -> editor.registerFeatures(2, FeatureRange.SUPPORTED));
-            cluster.updateCatalog(editor -> editor.registerFeatures(3, FeatureRange.SUPPORTED));
-        }
         assertThat(operator.recoverSources(1)).hasSize(1);
         assertThat(sender.isSaving()).isTrue();
-        assertThat(cluster.getCatalog().features().hasLevel4()).isEqualTo(!hasCurrentDisks);
-    }
-
-    private void registerEarlierRelease() {
-        cluster.updateCatalog(
-                editor -> cluster.nodes.forEach(node -> editor.registerFeatures(node.id, new FeatureRange(1, 3))));
     }
 
     @Test
     void databaseSourceThatLosesItsFinishIsNotFollowed() {
-        registerEarlierRelease();
         sender.stop();
         cluster.finishSource(sender.sourceId);
         cluster.updateCatalog(editor -> editor.putSource(editor.getCatalog()
@@ -210,9 +183,6 @@ class OperatorRecoveryTest {
         cluster.nodes.forEach(SimulatedNode::start);
         scheduler.runFor(3 * Scheduler.SECOND);
 
-        assertThatThrownBy(operator::recoverSources).hasMessageContaining("nodes [1, 2, 3] run an earlier release");
-
-        cluster.raiseFeatureLevel();
         assertThat(operator.recoverSources()).singleElement().asString().contains("FINISH FORCE", "RESUME");
         assertThat(cluster.getCatalog().sources().get(sender.sourceId).reopened())
                 .isTrue();

@@ -174,7 +174,7 @@ class RecoveryEvidenceTest {
 
         assertThatThrownBy(() -> operator.runCommand(RecoveryRequest.ALL_SOURCES))
                 .hasMessageEndingWith("--lost-nodes 3");
-        assertThat(operator.runCommand(new RecoveryRequest(List.of(), List.of(3), false, false, false)))
+        assertThat(operator.runCommand(new RecoveryRequest(List.of(), List.of(3), false, false)))
                 .singleElement()
                 .asString()
                 .contains("from the log of node");
@@ -205,8 +205,7 @@ class RecoveryEvidenceTest {
         scheduler.runFor(3 * Scheduler.SECOND);
         damagePositions(false);
 
-        assertThatThrownBy(() ->
-                        operator.runCommand(new RecoveryRequest(List.of(), List.of(1, 2, 3), false, false, false)))
+        assertThatThrownBy(() -> operator.runCommand(new RecoveryRequest(List.of(), List.of(1, 2, 3), false, false)))
                 .hasMessageContaining("\"shard_%d\" was not recovered".formatted(sender.sourceId))
                 .hasMessageContaining("\"shard_%d\" continues from the log of node 4".formatted(other.sourceId));
         assertThat(cluster.getNode(4).findGroup(other.sourceId).isLeader()).isTrue();

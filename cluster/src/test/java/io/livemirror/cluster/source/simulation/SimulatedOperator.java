@@ -22,9 +22,6 @@ final class SimulatedOperator implements RecoveryMembers {
     /** The sources that {@link #recoverSources} considers, or none for all. */
     List<String> sourceNames = List.of();
 
-    /** The option {@code --current-disks}. */
-    boolean hasCurrentDisks;
-
     /** Runs before each fence and each order, which take time on a real network. */
     Runnable beforeFence = () -> {};
 
@@ -42,8 +39,7 @@ final class SimulatedOperator implements RecoveryMembers {
     }
 
     List<String> recoverSources(List<Integer> lostNodeIds, boolean isFromCheckpoint) {
-        List<String> outcomes =
-                runCommand(new RecoveryRequest(sourceNames, lostNodeIds, isFromCheckpoint, true, hasCurrentDisks));
+        List<String> outcomes = runCommand(new RecoveryRequest(sourceNames, lostNodeIds, isFromCheckpoint, true));
         List<Integer> losingSourceIds = cluster.getCatalog().sources().keySet().stream()
                 .filter(sourceId -> outcomes.stream()
                         .anyMatch(line -> line.contains("\"shard_%d\"".formatted(sourceId))
@@ -55,7 +51,7 @@ final class SimulatedOperator implements RecoveryMembers {
                 .toList();
         losingSenders.forEach(this::acceptLoss);
         try {
-            return runCommand(new RecoveryRequest(sourceNames, lostNodeIds, isFromCheckpoint, false, hasCurrentDisks));
+            return runCommand(new RecoveryRequest(sourceNames, lostNodeIds, isFromCheckpoint, false));
         } finally {
             cluster.scheduler.runFor(Scheduler.SECOND);
             losingSenders.forEach(SimulatedSender::reconnect);

@@ -126,8 +126,7 @@ final class SimulatedProcess implements CatalogExchange.StoreReader {
         }
     }
 
-    @Override
-    public boolean isStoreUnavailable() {
+    private boolean isStoreUnavailable() {
         return node.objectStore.isUnreachable;
     }
 

@@ -56,7 +56,7 @@ public final class Simulation {
         try (SimulatedCluster cluster =
                 new SimulatedCluster(seed, NODE_COUNTS.get((int) (seed % NODE_COUNTS.size())))) {
             Scheduler scheduler = cluster.scheduler;
-            // Some runs start at the feature level of release 0.3.0.
+            // Some runs start at the feature level of release 0.6.0.
             scheduler.schedule(
                     scheduler.drawChance(0.75) ? 0 : scheduler.random.nextLong(20 * Scheduler.SECOND),
                     cluster::raiseFeatureLevel);

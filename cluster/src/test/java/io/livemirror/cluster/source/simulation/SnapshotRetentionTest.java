@@ -3,7 +3,6 @@ package io.livemirror.cluster.source.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.catalog.FeatureLevels;
 import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.cluster.retention.Holds;
 import io.livemirror.cluster.retention.SnapshotObjects;
@@ -15,7 +14,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,7 +90,7 @@ class SnapshotRetentionTest {
     @Test
     void damagedHoldOfABackupKeepsAllObjects() throws IOException {
         String holdKey = Holds.formatPrefix(sender.sourceId) + "1-backup";
-        new Holds(store).writeHold(holdKey, keys, new FeatureLevels(4, new TreeMap<>()));
+        new Holds(store).writeHold(holdKey, keys);
         damageObject(holdKey, "flipped");
 
         dropSource();

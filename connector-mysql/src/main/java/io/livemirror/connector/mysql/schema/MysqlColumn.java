@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param dependsOnSession whether it is generated, and a copy of its table by another session can give it other values
  * @param missingValue see {@link PublishedColumn#missingValue}
  * @param characterSetName null if the type has none, or if it is unknown; see {@link MysqlTable#characterSetName}
- * @param wasConvertedInUtc whether a session in UTC has changed it from DATETIME to TIMESTAMP since the last reading; false below feature level 4
+ * @param wasConvertedInUtc whether a session in UTC has changed it from DATETIME to TIMESTAMP since the last reading
  */
 public record MysqlColumn(
         int number,

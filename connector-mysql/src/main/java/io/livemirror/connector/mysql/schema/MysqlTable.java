@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why its changes cannot be followed and how to fix that, or null
  * @param reloadCount the number of statements that can have changed its rows without logging them
  * @param characterSetName the default of its columns, or null if it is unknown. Its columns then have none either, as below feature level 4.
- * @param descendingKeyIndexes the key's descending columns, which define the order of a load; empty below feature level 4
+ * @param descendingKeyIndexes the key's descending columns, which define the order of a load
  */
 public record MysqlTable(
         int id,

@@ -19,11 +19,8 @@ public final class SchemaReader {
     private final MysqlConnection connection;
     private final String databaseName;
     private final @Nullable String tableName;
-    private final boolean hasFeatureLevel4;
 
-    private SchemaReader(
-            MysqlConnection connection, String databaseName, @Nullable String tableName, boolean hasFeatureLevel4) {
-        this.hasFeatureLevel4 = hasFeatureLevel4;
+    private SchemaReader(MysqlConnection connection, String databaseName, @Nullable String tableName) {
         this.connection = connection;
         this.databaseName = databaseName;
         this.tableName = tableName;
@@ -32,21 +29,14 @@ public final class SchemaReader {
     /** Returns the table {@code tableName} if it exists, or all tables if that is null. Concurrent DDL can make its table inconsistent. */
     public static Map<String, MysqlTable> readTables(
             MysqlConnection connection, String databaseName, @Nullable String tableName) throws SQLException {
-        return readTables(connection, databaseName, tableName, false);
-    }
-
-    /** A checkpoint can have character sets and the directions of keys only at feature level 4. */
-    public static Map<String, MysqlTable> readTables(
-            MysqlConnection connection, String databaseName, @Nullable String tableName, boolean hasFeatureLevel4)
-            throws SQLException {
-        return new SchemaReader(connection, databaseName, tableName, hasFeatureLevel4).readDefinitions();
+        return new SchemaReader(connection, databaseName, tableName).readDefinitions();
     }
 
     /** Returns each table's CREATE_TIME by name. */
     public static Map<String, String> readCreationTimes(MysqlConnection connection, String databaseName)
             throws SQLException {
         Map<String, String> times = new TreeMap<>();
-        new SchemaReader(connection, databaseName, null, false)
+        new SchemaReader(connection, databaseName, null)
                 .queryByTable("create_time", "tables", "table_schema", "AND create_time IS NOT NULL")
                 .forEach((name, rows) -> times.put(name, rows.getFirst().getLast()));
         return times;
@@ -95,9 +85,7 @@ public final class SchemaReader {
                             !row.get(6).isEmpty(),
                             false,
                             row.get(8).equals("1") ? formatConstant(type, row.get(9)) : null,
-                            hasFeatureLevel4 && type.hasCharacterSet()
-                                    ? ColumnClause.normalizeCharacterSetName(row.get(10))
-                                    : null));
+                            type.hasCharacterSet() ? ColumnClause.normalizeCharacterSetName(row.get(10)) : null));
                 } catch (SqlTokens.UnknownSyntaxException _) {
                     problem =
                             "has column \"%s\" of the unknown type %s; change that type, or add the table to excluded_tables"
@@ -132,8 +120,8 @@ public final class SchemaReader {
                             problem,
                             0,
                             0,
-                            hasFeatureLevel4 ? characterSetName : null,
-                            hasFeatureLevel4 ? listDescendingIndexes(keys.getOrDefault(name, List.of())) : List.of()));
+                            characterSetName,
+                            listDescendingIndexes(keys.getOrDefault(name, List.of()))));
         });
         return tables;
     }

@@ -15,16 +15,6 @@ record MysqlContext(
         MysqlConnection control,
         CharacterSets characterSets) {
     MysqlCheckpoint createCheckpoint(GtidRun run, DatabaseSchema schema) {
-        return new MysqlCheckpoint(
-                source.generation(),
-                server.getDatabaseName(),
-                run,
-                hasFeatureLevel4()
-                        ? schema
-                        : new DatabaseSchema(schema.tablesByName(), schema.pendingNames(), schema.nextTableId()));
-    }
-
-    boolean hasFeatureLevel4() {
-        return source.catalogs().getCatalog().features().hasLevel4();
+        return new MysqlCheckpoint(source.generation(), server.getDatabaseName(), run, schema);
     }
 }

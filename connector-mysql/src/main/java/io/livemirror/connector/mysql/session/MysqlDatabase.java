@@ -120,12 +120,9 @@ public final class MysqlDatabase implements SourceDatabase {
                 ? replayed
                 : DatabaseSchema.EMPTY.adoptReading(
                         SchemaReader.readTables(
-                                context.control(),
-                                context.server().getDatabaseName(),
-                                null,
-                                context.hasFeatureLevel4()),
+                                context.control(), context.server().getDatabaseName(), null),
                         _ -> true);
-        if (replayed == null && context.hasFeatureLevel4()) {
+        if (replayed == null) {
             Map<String, String> times = SchemaReader.readCreationTimes(
                     context.control(), context.server().getDatabaseName());
             if (saved.stateId() != 0) {

@@ -14,7 +14,6 @@ import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +101,7 @@ final class MysqlStream implements LoadingStream {
     }
 
     @Override
-    public void confirmPositions(LongSupplier confirmableOffset) throws InterruptedException {
+    public void confirmPositions() throws InterruptedException {
         hints.writeHints(() -> tables.log.getSavedPosition().offset());
     }
 

@@ -152,9 +152,9 @@ final class SchemaTracker {
             throws SQLException, IOException, InterruptedException {
         StreamPosition start = position;
         start.waitUntilVisible(connection, scope);
-        Map<String, MysqlTable> reading = SchemaReader.readTables(
-                connection, context.server().getDatabaseName(), tableName, context.hasFeatureLevel4());
-        Map<String, String> creationTimes = tableName == null && context.hasFeatureLevel4()
+        Map<String, MysqlTable> reading =
+                SchemaReader.readTables(connection, context.server().getDatabaseName(), tableName);
+        Map<String, String> creationTimes = tableName == null
                 ? SchemaReader.readCreationTimes(connection, context.server().getDatabaseName())
                 : null;
         // Without its privilege, the user would take the tables for dropped.

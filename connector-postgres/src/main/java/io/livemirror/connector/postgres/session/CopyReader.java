@@ -106,9 +106,8 @@ final class CopyReader implements TableReader {
     }
 
     @Override
-    public boolean supportsChunks() throws SQLException {
-        return context.source().catalogs().getCatalog().features().hasLevel4()
-                || KeyOrder.hasTypedOrder(connection, table);
+    public boolean supportsChunks() {
+        return true;
     }
 
     @Override

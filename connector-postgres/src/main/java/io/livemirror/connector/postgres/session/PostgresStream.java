@@ -15,7 +15,6 @@ import io.livemirror.core.schema.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** A slot's stream, and the readings of the catalog that supply the DDL which it omits. */
 final class PostgresStream implements LoadingStream {
@@ -59,7 +58,7 @@ final class PostgresStream implements LoadingStream {
         scope.startThread(
                 context.source().formatThreadName("idle"),
                 () -> applier.idleWatermark.advanceWatermarks(
-                        scope, () -> stream.confirmNewPosition(getConfirmableLsn(0))));
+                        scope, () -> stream.confirmNewPosition(getConfirmableLsn())));
         applier.applyStream();
     }
 
@@ -87,12 +86,9 @@ final class PostgresStream implements LoadingStream {
     }
 
     @Override
-    public void confirmPositions(LongSupplier confirmableOffset) throws SQLException, InterruptedException {
+    public void confirmPositions() throws SQLException, InterruptedException {
         PositionReporter.reportPositions(
-                context.connections(),
-                stream,
-                () -> getConfirmableLsn(confirmableOffset.getAsLong()),
-                watcher::getAwaitedXid);
+                context.connections(), stream, this::getConfirmableLsn, watcher::getAwaitedXid);
     }
 
     @Override
@@ -100,12 +96,9 @@ final class PostgresStream implements LoadingStream {
         return watcher.measureRetainedBytes();
     }
 
-    /** A node below feature level 3 needs the slot behind the saved position, at {@code earlierLsn}. */
-    private long getConfirmableLsn(long earlierLsn) {
+    private long getConfirmableLsn() {
         SenderPosition saved = log.getSavedPosition();
         // The position that an earlier session has saved can belong to another slot or timeline.
-        return context.source().hasFeatureLevel3()
-                ? (saved.equals(inheritedPosition) ? 0 : saved.offset())
-                : earlierLsn;
+        return saved.equals(inheritedPosition) ? 0 : saved.offset();
     }
 }

@@ -21,7 +21,6 @@ final class StreamApplier {
     private static final long NO_HEARTBEAT = Long.MIN_VALUE;
     final IdleWatermark idleWatermark;
 
-    private final PostgresContext context;
     private final String heartbeatPrefix;
     private final FollowedTables tables;
     private final SchemaWatcher watcher;
@@ -46,7 +45,6 @@ final class StreamApplier {
             ReplicationStream stream) {
         this.heartbeatPrefix = context.slot().heartbeatPrefix();
         this.tables = tables;
-        this.context = context;
         idleWatermark = new IdleWatermark(tables, watcher, stream);
         this.watcher = watcher;
         this.scope = scope;
@@ -87,9 +85,7 @@ final class StreamApplier {
             effectSequence = tables.log.getSequence();
             effectRevision = tables.getRevision();
         }
-        return effectLsn < lsn && context.source().hasFeatureLevel3()
-                ? HeartbeatFingerprint.encode(checksum, lsn - effectLsn)
-                : checksum;
+        return effectLsn < lsn ? HeartbeatFingerprint.encode(checksum, lsn - effectLsn) : checksum;
     }
 
     /** Returns whether the message completed a heartbeat. */

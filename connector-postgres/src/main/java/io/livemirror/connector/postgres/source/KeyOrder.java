@@ -93,12 +93,6 @@ public final class KeyOrder {
                         : bound.size() > table.keyNames().size());
     }
 
-    /** Returns whether a new load compares all key columns by their types, as the releases below feature level 4 do. */
-    public static boolean hasTypedOrder(SourceConnection connection, PublishedTable table) throws SQLException {
-        return table.listKeyColumns().stream().noneMatch(column -> NameVersions.hasNames(table, column.number()))
-                && canParseKeys(connection, table);
-    }
-
     private static boolean canParseKeys(SourceConnection connection, PublishedTable table) throws SQLException {
         for (PublishedColumn column : table.listKeyColumns()) {
             if (!NameVersions.hasNames(table, column.number())

@@ -63,7 +63,7 @@ final class ColumnDefaults {
                 || (hasVariableValue(column)
                         && input.hasIrreplaceableRows()
                                 .test(mirrored.definition.schema().id()));
-        if (isUnknown && isNew(column) && mirrored.catalog.features().hasLevel4()) {
+        if (isUnknown && isNew(column)) {
             return null;
         }
         String value = formatMissingValue(column, column.type());
@@ -93,7 +93,7 @@ final class ColumnDefaults {
 
     /** The mirror lacks the source's defaults, so a pushed insert that omitted their columns would store NULL. */
     void recordComputedDefaults(Map<Integer, Integer> columnIds, Set<Integer> keyColumnIds) {
-        if (!mirrored.isAlterable() || !mirrored.catalog.features().hasLevel3()) {
+        if (!mirrored.isAlterable()) {
             return;
         }
         for (PublishedColumn column : table.columns()) {

@@ -45,9 +45,7 @@ final class ColumnGrantUpdater {
                             grant.objectId() == tableId && !grant.columnIds().isEmpty())
                     .collect(Collectors.toSet());
             if (oldGrants.stream().anyMatch(this::needsUpdate)) {
-                Set<Grant> newGrants = deriveGrants(
-                        isNewTable ? extendGrants(oldGrants, catalog) : oldGrants,
-                        catalog.features().hasLevel2());
+                Set<Grant> newGrants = deriveGrants(isNewTable ? extendGrants(oldGrants, catalog) : oldGrants);
                 List<Grant> grants = new ArrayList<>(role.grants());
                 grants.removeIf(grant -> oldGrants.contains(grant) && !newGrants.contains(grant));
                 newGrants.stream().filter(grant -> !oldGrants.contains(grant)).forEach(grants::add);
@@ -85,7 +83,7 @@ final class ColumnGrantUpdater {
                 || grant.columnIds().stream().anyMatch(id -> lineage.findCurrentId(id) != id);
     }
 
-    private Set<Grant> deriveGrants(Set<Grant> oldGrants, boolean canStorePending) {
+    private Set<Grant> deriveGrants(Set<Grant> oldGrants) {
         Map<Integer, Set<Integer>> grantedIdsBySource = new HashMap<>();
         bindings.keySet().forEach(id -> grantedIdsBySource.put(id, listGrantedIds(oldGrants, id)));
         Set<Integer> columnIds = new TreeSet<>();
@@ -108,7 +106,7 @@ final class ColumnGrantUpdater {
             }
             if (isReadable) {
                 grants.add(new Grant(Privilege.SELECT, tableId, List.of(columnId)));
-            } else if (canStorePending) {
+            } else {
                 grants.addAll(pendingGrants);
             }
         }

@@ -72,13 +72,10 @@ final class ColumnLineage {
 
     /** Lets a query on an earlier catalog tell which columns the present grants and policies mean. */
     void updateIdentities(CatalogEditor editor, int tableId, int sourceId) {
-        if (mirrored.catalog.features().hasLevel4()) {
-            ColumnIdentities identities = editor.getBindings()
-                    .getColumnIdentities(tableId)
-                    .withMoves(
-                            sourceId, movedIds, reusedIds, id -> mirrored.findColumn(id) != null, editor::allocateId);
-            editor.setBindings(editor.getBindings().withColumnIdentities(tableId, identities));
-        }
+        ColumnIdentities identities = editor.getBindings()
+                .getColumnIdentities(tableId)
+                .withMoves(sourceId, movedIds, reusedIds, id -> mirrored.findColumn(id) != null, editor::allocateId);
+        editor.setBindings(editor.getBindings().withColumnIdentities(tableId, identities));
     }
 
     private Reference updateReference(Reference reference, int sourceId, CopyFinder copyFinder) {

@@ -21,10 +21,8 @@ final class ExchangedTables {
 
     /** {@code results} are those of the edit that {@code editor} has. */
     static void followExchanges(Input input, CatalogEditor editor, Map<String, Result> results) {
-        if (editor.getCatalog().features().hasLevel4()) {
-            recordExchange(input, editor, results);
-            releaseExchangedSources(input.sourceId(), editor);
-        }
+        recordExchange(input, editor, results);
+        releaseExchangedSources(input.sourceId(), editor);
     }
 
     private static void recordExchange(Input input, CatalogEditor editor, Map<String, Result> results) {

@@ -56,11 +56,7 @@ final class GrantRevoker {
     }
 
     private static int findStagedId(Catalog catalog, int sourceId) {
-        return catalog.features().hasLevel4()
-                        && Objects.requireNonNull(catalog.sources().get(sourceId))
-                                .staged()
-                ? sourceId
-                : 0;
+        return Objects.requireNonNull(catalog.sources().get(sourceId)).staged() ? sourceId : 0;
     }
 
     /**

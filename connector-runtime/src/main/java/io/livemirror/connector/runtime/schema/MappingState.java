@@ -12,9 +12,9 @@ import java.util.TreeSet;
  * What a new leader needs, besides the saved offset, to continue a source.
  *
  * @param tables by their names on the source
- * @param loadedKeys by mirrored table id, the last key that an unfinished load has saved; empty below feature level 2
+ * @param loadedKeys by mirrored table id, the last key that an unfinished load has saved
  * @param incompleteKeys by mirrored table id, the saved rows of such a load that lack their large values
- * @param interruptionCount the sessions that have ended during a load since one completed; 0 below feature level 2
+ * @param interruptionCount the sessions that have ended during a load since one completed
  */
 @JsonIgnoreProperties("removedLinkCount")
 public record MappingState(
@@ -25,7 +25,6 @@ public record MappingState(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, List<List<String>>> incompleteKeys,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int interruptionCount) {
     static final int FORMAT_VERSION = 4;
-    private static final int LEVEL_1_FORMAT_VERSION = 3;
 
     public MappingState {
         loadedKeys = Objects.requireNonNullElse(loadedKeys, Map.of());
@@ -55,12 +54,6 @@ public record MappingState(
             Map<Integer, List<String>> loadedKeys,
             Map<Integer, List<List<String>>> incompleteKeys,
             int interruptionCount) {
-        this(
-                loadedKeys.isEmpty() && interruptionCount == 0 ? LEVEL_1_FORMAT_VERSION : FORMAT_VERSION,
-                identity,
-                tables,
-                loadedKeys,
-                incompleteKeys,
-                interruptionCount);
+        this(FORMAT_VERSION, identity, tables, loadedKeys, incompleteKeys, interruptionCount);
     }
 }

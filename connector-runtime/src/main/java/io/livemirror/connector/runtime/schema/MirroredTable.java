@@ -44,7 +44,7 @@ final class MirroredTable {
         oldBinding = origin.bindings.getOrDefault(sourceId, TableBinding.NONE);
         releasedColumnIds.addAll(oldBinding.releasedColumnIds());
         oldBinding.columns().forEach(column -> releasedColumnIds.add(column.columnId()));
-        if (origin.createdStaged && !isStaged(sourceId) && catalog.features().hasLevel2()) {
+        if (origin.createdStaged && !isStaged(sourceId)) {
             definition.schema().columns().stream()
                     .filter(column -> oldBinding.findColumn(column.id()) == null)
                     .forEach(column -> origin.outdatedTypeColumnIds.add(column.id()));
@@ -163,23 +163,15 @@ final class MirroredTable {
 
     /** Records that the reconciling source now fills {@code columnId} from another of its columns. */
     void recordReplacement(int columnId) {
-        if (catalog.features().hasLevel2()) {
-            int lastColumnId = editor.getColumns().stream()
-                    .mapToInt(ColumnSchema::id)
-                    .max()
-                    .orElseThrow();
-            origin.replacements.merge(
-                    columnId,
-                    new ColumnReplacement(lastColumnId, Set.of(sourceId)),
-                    (old, _) -> old.withSource(sourceId));
-        }
+        int lastColumnId =
+                editor.getColumns().stream().mapToInt(ColumnSchema::id).max().orElseThrow();
+        origin.replacements.merge(
+                columnId, new ColumnReplacement(lastColumnId, Set.of(sourceId)), (old, _) -> old.withSource(sourceId));
     }
 
     /** See {@link TableOrigin#unknownDefaults}. */
     void recordUnknownDefault(int columnId) {
-        if (catalog.features().hasLevel4()) {
-            origin.unknownDefaults.putIfAbsent(columnId, Set.of());
-        }
+        origin.unknownDefaults.putIfAbsent(columnId, Set.of());
     }
 
     /** Returns the reconciling source's entry of {@link TableOrigin#movedColumnIds}. */
@@ -190,7 +182,7 @@ final class MirroredTable {
     void setMovedColumnIds(Map<Integer, Integer> columnIds) {
         if (columnIds.isEmpty()) {
             origin.movedColumnIds.remove(sourceId);
-        } else if (catalog.features().hasLevel2()) {
+        } else {
             origin.movedColumnIds.put(sourceId, Map.copyOf(columnIds));
         }
     }
@@ -296,9 +288,7 @@ final class MirroredTable {
     }
 
     private void recordAlias(ColumnSchema column) {
-        if (!HiddenColumns.isHidden(column)
-                && !getSourceName(column).equals(column.name())
-                && catalog.features().hasLevel2()) {
+        if (!HiddenColumns.isHidden(column) && !getSourceName(column).equals(column.name())) {
             origin.columnAliases.put(getSourceName(column), column.name());
         }
     }

@@ -110,7 +110,7 @@ final class NameSuccession {
             editor.addSuccessorSchema(
                     table.schemaName(), mirrored.definition.schema().schemaName());
         }
-        if (released != null && base.features().hasLevel2() && (inherited == null || !isReverted(inherited))) {
+        if (released != null && (inherited == null || !isReverted(inherited))) {
             names.put(
                     released.isAliased()
                             ? mirrored.oldBinding.name()

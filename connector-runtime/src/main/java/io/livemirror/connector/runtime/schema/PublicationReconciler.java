@@ -255,7 +255,7 @@ public final class PublicationReconciler {
 
     /** A mirrored table follows a name, so a later grant on it must not open the rows of its source's former table. */
     private void recordReplacements() {
-        if (isStaged() || !base.features().hasLevel4()) {
+        if (isStaged()) {
             return;
         }
         Catalog edited = editor.getCatalog();
@@ -655,7 +655,7 @@ public final class PublicationReconciler {
                 TableBinding removed = origin.bindings.remove(input.sourceId);
                 if (removed != null) {
                     TableDefinition table = base.tables().get(tableId);
-                    if (table != null && !isStaged() && base.features().hasLevel2()) {
+                    if (table != null && !isStaged()) {
                         table.schema().columns().stream()
                                 .filter(removed::hasType)
                                 .forEach(column -> origin.outdatedTypeColumnIds.add(column.id()));

@@ -156,7 +156,7 @@ final class RemovedTables {
     /** Stores the relations that {@code results} neither mirror nor leave out on purpose. */
     void updateHistory(CatalogEditor editor, Collection<Result> results) {
         Set<Integer> existingOids = input.publication().findDatabaseOids();
-        if (existingOids == null || !base.features().hasLevel4()) {
+        if (existingOids == null) {
             return;
         }
         Set<Integer> absentOids = new HashSet<>(existingOids);

@@ -2,7 +2,6 @@ package io.livemirror.connector.runtime.session;
 
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,8 @@ public interface ChangeStream {
     /** Returns a checksum of the commit or the heartbeat that ends at {@code offset}. It is saved with the offset, to identify the history. */
     int getFingerprint(long offset);
 
-    /** Lets the database discard its log up to {@code confirmableOffset}, unless that is 0. It can run until the session ends. */
-    default void confirmPositions(LongSupplier confirmableOffset) throws SQLException, InterruptedException {}
+    /** Lets the database discard its log up to the saved position. It can run until the session ends. */
+    default void confirmPositions() throws SQLException, InterruptedException {}
 
     /** Returns the size of the log that the database keeps for this source, or null if it is unknown. */
     default @Nullable Long measureRetainedBytes() throws SQLException {

@@ -54,7 +54,7 @@ public final class ColumnRetention {
 
     /** Retains the columns of {@code before} that a reconciliation has dropped in {@code editor}. */
     void retainColumns(CatalogEditor editor, Catalog before) {
-        if (untilOffset == 0 || !before.features().hasLevel4()) {
+        if (untilOffset == 0) {
             return;
         }
         editor.getCatalog().tables().forEach((tableId, table) -> {

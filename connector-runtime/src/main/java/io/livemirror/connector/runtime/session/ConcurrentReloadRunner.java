@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a source's requests for {@link ConcurrentReload}s, one attempt at a time. The catalog keeps a request until it is complete. */
@@ -59,7 +59,7 @@ final class ConcurrentReloadRunner {
     void repeatLostReloads(long savedSequence) {
         SourceOrigin known = findOrigin(context.catalogs().getCatalog());
         if (known != null && !known.withLostReloads(savedSequence).equals(known)) {
-            updateOrigin((origin, _) -> origin.withLostReloads(savedSequence));
+            updateOrigin(origin -> origin.withLostReloads(savedSequence));
         }
     }
 
@@ -119,17 +119,16 @@ final class ConcurrentReloadRunner {
     }
 
     private void removeRequest(int tableId, long number, @Nullable Long repairSequence) {
-        updateOrigin((origin, catalog) -> origin.concurrentReloads().getOrDefault(tableId, -1L) == number
-                ? origin.withConcurrentReload(tableId, null)
-                        .withReloadSequence(tableId, catalog.features().hasLevel4() ? repairSequence : null)
+        updateOrigin(origin -> origin.concurrentReloads().getOrDefault(tableId, -1L) == number
+                ? origin.withConcurrentReload(tableId, null).withReloadSequence(tableId, repairSequence)
                 : origin);
     }
 
-    private void updateOrigin(BiFunction<SourceOrigin, Catalog, SourceOrigin> update) {
+    private void updateOrigin(UnaryOperator<SourceOrigin> update) {
         context.catalogs().update(editor -> {
             SourceDefinition source = editor.getCatalog().sources().get(context.sourceId());
             if (source != null && source.origin() != null) {
-                SourceOrigin next = update.apply(source.origin(), editor.getCatalog());
+                SourceOrigin next = update.apply(source.origin());
                 if (!next.equals(source.origin())) {
                     editor.putSource(source.withOrigin(next));
                 }

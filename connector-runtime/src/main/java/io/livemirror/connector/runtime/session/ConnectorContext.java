@@ -48,14 +48,6 @@ public record ConnectorContext(
         return "source-" + role + "-" + sourceName;
     }
 
-    boolean hasFeatureLevel2() {
-        return catalogs.getCatalog().features().hasLevel2();
-    }
-
-    public boolean hasFeatureLevel3() {
-        return catalogs.getCatalog().features().hasLevel3();
-    }
-
     int getReloadCount(int tableId) {
         SourceDefinition source = catalogs.getCatalog().sources().get(sourceId);
         SourceOrigin origin = source == null ? null : source.origin();

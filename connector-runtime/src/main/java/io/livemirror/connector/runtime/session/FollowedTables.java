@@ -160,10 +160,8 @@ public final class FollowedTables {
         interruptionCount = savedState.interruptionCount();
         boolean wasLoading = savedState.tables().values().stream()
                 .anyMatch(mapping -> mapping.tableId() != 0 && !mapping.isLoaded() && mapping.problem() == null);
-        if (wasLoading
-                && !isResumingLoad()
-                && context.hasFeatureLevel2()
-                && log.getSavedPosition().offset() != SourceReload.NO_OFFSET) {
+        if (wasLoading && !isResumingLoad() && log.getSavedPosition().offset() != SourceReload.NO_OFFSET) {
+
             interruptionCount++;
             hasUnwrittenState = true;
         }

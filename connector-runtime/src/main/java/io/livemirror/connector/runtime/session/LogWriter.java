@@ -17,7 +17,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,6 @@ public final class LogWriter implements IngestListener, AutoCloseable {
     private final IngestStream stream;
     private final Consumer<@Nullable LivemirrorException> endListener;
     private final BooleanSupplier cutOffTest;
-    private final IntSupplier featureLevelSupplier;
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
     private final Queue<UnsavedBatch> unsavedBatches = new ArrayDeque<>();
     private long unsavedBytes;
@@ -50,7 +48,6 @@ public final class LogWriter implements IngestListener, AutoCloseable {
 
     private volatile SenderPosition position = SenderPosition.NONE;
     private ChangeBatchBuilder builder;
-    private volatile long confirmableOffset;
     private volatile long savedWatermarkMicros;
     private @Nullable LongToIntFunction fingerprints;
     private Runnable batchGuard = () -> {};
@@ -63,10 +60,8 @@ public final class LogWriter implements IngestListener, AutoCloseable {
             IngestService log,
             int sourceId,
             Consumer<@Nullable LivemirrorException> endListener,
-            BooleanSupplier cutOffTest,
-            IntSupplier featureLevelSupplier) {
-        this.featureLevelSupplier = featureLevelSupplier;
-        builder = new ChangeBatchBuilder(0, featureLevelSupplier, this::appendBatch);
+            BooleanSupplier cutOffTest) {
+        builder = new ChangeBatchBuilder(0, this::appendBatch);
         this.cutOffTest = cutOffTest;
         this.endListener = endListener;
         stream = log.openStream(sourceId, this);
@@ -83,11 +78,6 @@ public final class LogWriter implements IngestListener, AutoCloseable {
 
     long getSavedWatermarkMicros() {
         return savedWatermarkMicros;
-    }
-
-    /** Returns the saved offset before the latest one, or 0. From there the server sends the latest saved boundary again. */
-    long getConfirmableOffset() {
-        return confirmableOffset;
     }
 
     /** Makes each later position carry the fingerprint of its boundary by {@code function}. */
@@ -192,7 +182,7 @@ public final class LogWriter implements IngestListener, AutoCloseable {
     public void onOpened(long savedSequence, long watermarkMicros) {
         sequence = savedSequence;
         timestampMicros = Math.max(watermarkMicros, 1);
-        builder = new ChangeBatchBuilder(savedSequence, featureLevelSupplier, this::appendBatch);
+        builder = new ChangeBatchBuilder(savedSequence, this::appendBatch);
         opened.complete(true);
     }
 
@@ -203,9 +193,6 @@ public final class LogWriter implements IngestListener, AutoCloseable {
             UnsavedBatch batch = unsavedBatches.remove();
             unsavedBytes -= batch.byteCount;
             if (batch.position != null) {
-                if (batch.position.offset() > savedPosition.offset()) {
-                    confirmableOffset = savedPosition.offset();
-                }
                 savedPosition = batch.position;
             }
         }

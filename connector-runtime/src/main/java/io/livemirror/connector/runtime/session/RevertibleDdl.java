@@ -76,7 +76,6 @@ public final class RevertibleDdl {
                     || (builder.revertMicros.containsKey(sourceId) && !endedMasks.isEmpty())) {
                 builder.revertMicros.remove(sourceId);
             } else if (isAhead
-                    && after.features().hasLevel2()
                     && oldMicros <= micros
                     && origin.validFromMicros().getOrDefault(sourceId, Long.MIN_VALUE) > micros) {
                 builder.revertMicros.putIfAbsent(sourceId, oldMicros);

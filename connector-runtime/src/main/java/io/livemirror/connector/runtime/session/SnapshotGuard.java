@@ -70,7 +70,7 @@ public final class SnapshotGuard {
             int tableId = change.mapping().tableId();
             TableDefinition oldTable = before.tables().get(tableId);
             TableDefinition table = after.tables().get(tableId);
-            if (oldTable != null && table != null && after.features().hasLevel2()) {
+            if (oldTable != null && table != null) {
                 DefinitionValidity validity =
                         after.bindings().getOrigin(tableId).getValidity(context.sourceId());
                 TableOrigin.Builder origin = editOrigin(after, tableId);

@@ -42,12 +42,8 @@ final class SourceSession {
     @Nullable
     String runSession(BooleanSupplier cutOffTest) throws InterruptedException {
         try (scope) {
-            LogWriter log = scope.addResource(new LogWriter(
-                    context.log(),
-                    context.sourceId(),
-                    scope::endScope,
-                    cutOffTest,
-                    () -> context.catalogs().getCatalog().features().clusterLevel()));
+            LogWriter log =
+                    scope.addResource(new LogWriter(context.log(), context.sourceId(), scope::endScope, cutOffTest));
             if (!log.waitUntilOpened()) {
                 return null;
             }
@@ -115,8 +111,7 @@ final class SourceSession {
         stream.describeTables();
         tables = followed;
         long firstOffset = start.position().offset();
-        scope.startThread(
-                context.formatThreadName("position"), () -> stream.confirmPositions(log::getConfirmableOffset));
+        scope.startThread(context.formatThreadName("position"), stream::confirmPositions);
         LOGGER.info(
                 "Following source {} from {}",
                 context.sourceName(),

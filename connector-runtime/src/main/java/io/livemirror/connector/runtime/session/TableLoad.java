@@ -69,10 +69,8 @@ final class TableLoad {
         mapping = table.mapping;
         savedPrefix = table.prefix;
         repeatedKeys = RowCompleter.listNextKeys(table.incompleteKeys);
-        isChunked = table.prefix != null
-                || ((table.isInterrupted || tables.isResumingLoad())
-                        && !table.requiresWholeLoad
-                        && context.hasFeatureLevel2());
+        isChunked =
+                table.prefix != null || ((table.isInterrupted || tables.isResumingLoad()) && !table.requiresWholeLoad);
         schema = Objects.requireNonNull(table.schema);
         spool = new ChangeSpool(context.spoolDirectory());
         copier = new TableCopier(context, schema, scope, rows -> {

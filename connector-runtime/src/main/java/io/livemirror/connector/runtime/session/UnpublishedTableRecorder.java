@@ -43,7 +43,7 @@ public final class UnpublishedTableRecorder {
     public void recordTables(List<PublishedTable> publishedTables, @Nullable String snapshot) throws SQLException {
         Catalog catalog = context.catalogs().getCatalog();
         SourceDefinition source = catalog.sources().get(context.sourceId());
-        if (!catalog.features().hasLevel3() || source == null || source.origin() == null) {
+        if (source == null || source.origin() == null) {
             return;
         }
         if (catalog.definitionVersion() != definitionVersion) {

@@ -246,7 +246,7 @@ class LabelLineageTest {
     private void createCatalog() {
         editor = new CatalogEditor(Catalog.createInitial("cluster"));
         editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "a", false));
-        editor.registerFeatures(1, new FeatureRange(2, 2));
+        editor.registerFeatures(1, FeatureRange.SUPPORTED);
     }
 
     private void createView() {

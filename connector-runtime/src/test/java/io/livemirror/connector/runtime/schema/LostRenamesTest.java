@@ -28,7 +28,7 @@ class LostRenamesTest {
     })
     void tableFailsUntilItsReloadIfARenameCanOpenOtherData(
             String setup, String grantedNames, String migration, boolean isRefused) {
-        MigrationModel model = new MigrationModel(2, setup, 4);
+        MigrationModel model = new MigrationModel(2, setup);
         List<Grant> grants = Stream.of(grantedNames.split(" ", -1))
                 .map(name -> name.split("\\.", -1))
                 .map(parts -> new Grant(

@@ -42,12 +42,9 @@ final class MigrationModel {
 
     /** Each shard starts with {@code setup}; see {@link Shard#runMigration}. */
     MigrationModel(int shardCount, String setup) {
-        this(shardCount, setup, 2);
-    }
 
-    MigrationModel(int shardCount, String setup, int featureLevel) {
         editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "a", false));
-        editor.registerFeatures(1, new FeatureRange(featureLevel, featureLevel));
+        editor.registerFeatures(1, FeatureRange.SUPPORTED);
         shards = IntStream.range(0, shardCount).mapToObj(Shard::new).toList();
         runOnAllShards(setup);
     }

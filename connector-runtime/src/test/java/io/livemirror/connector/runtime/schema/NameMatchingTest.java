@@ -98,7 +98,7 @@ class NameMatchingTest {
     void exchangeEndsWithAnyCommitBoundaries() {
         List<String> migrations = List.of("t>tmp;u>t;tmp>u", "t>tmp u>t tmp>u", "t>tmp;u>t tmp>u", "t>tmp u>t;tmp>u");
         for (int combination = 0; combination < 64; combination++) {
-            MigrationModel mirror = new MigrationModel(3, "+t;+u", 4);
+            MigrationModel mirror = new MigrationModel(3, "+t;+u");
             StringBuilder history = new StringBuilder();
             for (int index = 0; index < 3; index++) {
                 String migration = migrations.get((combination >> (2 * index)) & 3);
@@ -218,7 +218,7 @@ class NameMatchingTest {
     @ValueSource(strings = {"u>v", "u>tmp tmp>v", "u>v;+u"})
     void excludedTableStaysExcludedUnderANewName(String migration) {
         for (boolean isExcludingShardFirst : List.of(false, true)) {
-            MigrationModel mirror = new MigrationModel(2, "+t;+u", 4);
+            MigrationModel mirror = new MigrationModel(2, "+t;+u");
             mirror.shards.getLast().excludeTable("u");
             (isExcludingShardFirst ? mirror.shards.reversed() : mirror.shards)
                     .forEach(shard -> shard.runMigration(migration));
@@ -230,7 +230,7 @@ class NameMatchingTest {
     @ValueSource(strings = {"-t;u>t", "t>old u>t", "-t u>t", "t>old;u>t", "t>old -old u>t"})
     void copyInExcludedTablesCanReplaceAMirroredTable(String migration) {
         for (String firstMigration : List.of("-t;u>t", "t>old u>t", "t>old;u>t")) {
-            MigrationModel mirror = new MigrationModel(2, "+t;+u", 4);
+            MigrationModel mirror = new MigrationModel(2, "+t;+u");
             mirror.shards.forEach(shard -> shard.excludeTable("u"));
             mirror.shards.getFirst().runMigration(firstMigration);
             mirror.shards.getLast().runMigration(migration);
@@ -255,7 +255,7 @@ class NameMatchingTest {
     @ParameterizedTest
     @CsvSource({"-t;u>t, false", "-t;u>t, true", "t.-amount;t.secret>amount, false", "t.-amount;t.secret>amount, true"})
     void stagedSwapEndsGrantsOnlyAtItsActivation(String migration, boolean isActivated) {
-        MigrationModel mirror = new MigrationModel(2, "+t;+u", 4);
+        MigrationModel mirror = new MigrationModel(2, "+t;+u");
         CatalogEditor editor = mirror.editor;
         Shard staged = mirror.shards.getLast();
         editor.putSource(editor.getCatalog().sources().get(staged.sourceId).withStaged(true));
@@ -287,7 +287,7 @@ class NameMatchingTest {
     @ParameterizedTest
     @CsvSource({"+t, true", "+u u>t, false"})
     void grantThatAStagedSwapSuspendsCoversOnlyANewTable(String thirdMigration, boolean isReadable) {
-        MigrationModel mirror = new MigrationModel(3, "+other", 4);
+        MigrationModel mirror = new MigrationModel(3, "+other");
         CatalogEditor editor = mirror.editor;
         Shard staged = mirror.shards.get(1);
         mirror.shards.subList(0, 2).forEach(shard -> shard.runMigration("+t;+copy"));

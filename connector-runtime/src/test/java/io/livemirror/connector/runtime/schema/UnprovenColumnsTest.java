@@ -30,7 +30,7 @@ class UnprovenColumnsTest {
     void columnFailsUntilItsReloadIfAnUnseenRenameCanHaveMovedItsName(
             String migration, boolean isOutage, boolean hasGrant, boolean isRefused) {
         for (int shardCount : List.of(1, 2)) {
-            MigrationModel model = new MigrationModel(shardCount, "+t", 4);
+            MigrationModel model = new MigrationModel(shardCount, "+t");
             model.shards.forEach(shard -> shard.hasOids = true);
             model.reconcileShards();
             if (hasGrant) {

@@ -25,7 +25,7 @@ class LogWriterTest implements IngestStream {
             List.of(1));
     private static final SenderPosition POSITION = new SenderPosition(100, 1);
 
-    private final LogWriter log = new LogWriter((_, _) -> this, 1, _ -> {}, () -> false, () -> 4);
+    private final LogWriter log = new LogWriter((_, _) -> this, 1, _ -> {}, () -> false);
     private long batchCount;
 
     @Test
