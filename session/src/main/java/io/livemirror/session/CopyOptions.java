@@ -69,9 +69,7 @@ record CopyOptions(
                         (isInput ? "COPY FROM" : "COPY TO") + " option \"" + name + "\" in format " + format);
             }
         }
-        if (format == Format.BINARY) {
-            columns.forEach(CopyOptions::requireBinaryFormat);
-        }
+
         Charset charset = switch (options.getOrDefault("encoding", "utf8")
                 .toLowerCase(Locale.ROOT)
                 .replaceAll("[-_]", "")) {
@@ -110,13 +108,21 @@ record CopyOptions(
                 charset);
     }
 
-    /** The stream names no types, so its other end would take an opaque value's text for the binary format of the catalog's type. */
-    private static void requireBinaryFormat(Column column) {
-        if (column.type().kind() == TypeKind.OPAQUE) {
-            throw new LivemirrorException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "COPY in binary format is not supported for column \"%s\" of type %s; use the format text or csv, or cast the column to text"
-                            .formatted(column.name(), column.type().formatName()));
+    /**
+     * A binary stream names no types, so its other end would take an opaque value's text for the binary format of the catalog's type.
+     *
+     * @param describedColumns those that the client has just been told are text, as ADBC is before it copies a query
+     */
+    void checkOpaqueColumns(List<Column> columns, List<Column> describedColumns) {
+        for (Column column : columns) {
+            if (format == Format.BINARY
+                    && column.type().kind() == TypeKind.OPAQUE
+                    && !describedColumns.contains(column)) {
+                throw new LivemirrorException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "COPY in binary format is not supported for column \"%s\" of type %s; use the format text or csv, or cast the column to text"
+                                .formatted(column.name(), column.type().formatName()));
+            }
         }
     }
 

@@ -66,6 +66,13 @@ public final class Session implements AutoCloseable {
         return state.memory;
     }
 
+    /** Records that the client has received the description of {@code statement}. */
+    public void recordDescription(PreparedStatement statement) {
+        if (statement.columns() != null) {
+            state.describedColumns = statement.columns();
+        }
+    }
+
     public ZoneId getTimeZone() {
         return state.getTimeZone();
     }

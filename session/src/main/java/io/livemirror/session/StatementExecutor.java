@@ -249,8 +249,9 @@ final class StatementExecutor {
 
     private String runCopy(Portal portal, Statement.CopyTo copy) {
         List<Column> columns = describeResult(copy.select(), queries.describeSelect(portal.statement));
-        CopyEncoder encoder = new CopyEncoder(
-                CopyOptions.parse(copy.options(), columns, false), columns, state.getTimeZone(), state.receiver);
+        CopyOptions options = CopyOptions.parse(copy.options(), columns, false);
+        options.checkOpaqueColumns(columns, state.describedColumns);
+        CopyEncoder encoder = new CopyEncoder(options, columns, state.getTimeZone(), state.receiver);
         try (RowSource rows = startResult(copy.select(), portal.statement, portal.parameters, columns)) {
             state.reportSnapshot(rows, true);
             encoder.writeHeader();

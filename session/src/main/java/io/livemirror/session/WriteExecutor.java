@@ -293,12 +293,11 @@ final class WriteExecutor {
     private long copyRows(WriteStatement.CopyFrom copy) {
         WritableTable table = resolvePlainTable(copy.table());
         List<ColumnSchema> columns = createTranslator(table).resolveColumns(copy.columnNames());
-        CopyOptions options = CopyOptions.parse(
-                copy.options(),
-                columns.stream()
-                        .map(column -> new Column(column.name(), column.type()))
-                        .toList(),
-                true);
+        List<Column> resultColumns = columns.stream()
+                .map(column -> new Column(column.name(), column.type()))
+                .toList();
+        CopyOptions options = CopyOptions.parse(copy.options(), resultColumns, true);
+        options.checkOpaqueColumns(resultColumns, List.of());
         CopyDecoder decoder = new CopyDecoder(options, table.getSchema(), columns, state.getTimeZone());
         try (TableWrite write = openWrite(table, Set.of(Privilege.INSERT))) {
             CopySplitter splitter = new CopySplitter(

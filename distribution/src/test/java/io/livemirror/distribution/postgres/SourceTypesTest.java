@@ -262,6 +262,8 @@ class SourceTypesTest extends MirrorTestBase {
             assertThatThrownBy(() -> copies.copyOut("COPY locker TO STDOUT (FORMAT binary)"))
                     .hasMessageContainingAll("location", "point")
                     .hasFieldOrPropertyWithValue("SQLState", "0A000");
+            assertThatThrownBy(() -> copies.copyOut("COPY (SELECT * FROM locker) TO STDOUT (FORMAT binary)"))
+                    .hasFieldOrPropertyWithValue("SQLState", "0A000");
             ByteArrayOutputStream stream = new ByteArrayOutputStream();
             copies.copyOut("COPY (SELECT location::text FROM locker) TO STDOUT (FORMAT binary)", stream);
             assertThat(stream.toString(StandardCharsets.ISO_8859_1)).contains("(4.8357,45.7641)");

@@ -177,6 +177,7 @@ final class MessageHandler {
         if (isStatement) {
             PreparedStatement statement = session.getObjects().getStatement(name);
             responses.writeParameterDescription(statement.parameterTypes());
+            session.recordDescription(statement);
             format = statement.columns() == null
                     ? null
                     : RowFormat.of(statement.columns(), false, session.getTimeZone());
