@@ -47,9 +47,6 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
-    <skipTests>false</skipTests>
-    <!-- Skips all tests but the end-to-end ones, which bin/test runs beside the others. -->
-    <skipModuleTests>${skipTests}</skipModuleTests>
     <!-- Arrays are record components of column vectors and messages by design. -->
     <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
   </properties>
@@ -173,6 +170,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <!-- bin/test starts each class through this. -->
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -202,11 +205,14 @@
         </configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+      </plugin>
+      <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
           <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm.options --add-modules=jdk.incubator.vector -Xmx3g</argLine>
-          <skipTests>${skipModuleTests}</skipTests>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <livemirror.home>${maven.multiModuleProjectDirectory}</livemirror.home>

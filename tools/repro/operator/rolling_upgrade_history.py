@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a loaded cluster of an earlier release node by node, with one rollback, and compares every row with a model.
+"""Upgrades a loaded cluster of release 0.6.0 node by node, with one rollback, and compares every row with a model.
 
 After each step it runs DDL through each node, reads tables and views on each node, and makes a backup. At the end it restores
 each backup, compares its rows at the cut, and continues the senders into it. Half of the senders are of that release.
@@ -27,12 +27,11 @@ from pgwire import Connection, SqlError, parse_timestamp
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--steps", default="1:new,2:new,1:old,1:new,3:new", help="NODE_ID:RELEASE for each restart")
-parser.add_argument("--release", choices=("0_3_0", "0_4_0"), default="0_4_0")
 parser.add_argument("--kill", action="store_true", help="stop nodes with SIGKILL")
 parser.add_argument("--s3", action="store_true")
 parser.add_argument("--control", action="store_true")
 OPTIONS = parser.parse_args()
-LAUNCHERS = {"new": LAUNCHER, "old": LAUNCHER if OPTIONS.control else get_earlier_launcher(f"LIVEMIRROR_{OPTIONS.release}")}
+LAUNCHERS = {"new": LAUNCHER, "old": LAUNCHER if OPTIONS.control else get_earlier_launcher("LIVEMIRROR_0_6_0")}
 KEY_TYPES = {"by_integer": "bigint", "by_text": "text", "by_citext": "citext", "by_array": "numeric[]"}
 KEY_FORMATS = {"by_integer": ["{}"], "by_text": ["k{}"], "by_citext": ["key{}", "KEY{}", "Key{}"],
                "by_array": ["{{{}}}", "{{{}.0}}", "{{{}.00}}"]}
@@ -146,7 +145,6 @@ def run_ddl(cluster: UpgradeCluster, node_id: int, suffix: str) -> None:
 
 
 def check_views(cluster: UpgradeCluster, node_id: int, step_index: int, label: str) -> None:
-    # A query of pg_class after DDL would leak a scheduler slot of release 0.3.0.
     for name in (f"view_{index}_{creator_id}" for index in range(step_index + 1) for creator_id in (1, 2, 3)):
         if (rows := cluster.describe_query(node_id, f"SELECT * FROM {name}")) != "[('7', '7')]":
             record_failure(f"{label} view={name} {rows=}")
