@@ -85,6 +85,8 @@ def main() -> int:
     start_time = time.monotonic()
     options = parse_options()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if options.full and "LIVEMIRROR_0_6_0" not in os.environ:
+        os.environ["LIVEMIRROR_0_6_0"] = subprocess.check_output([HOME / "tools/repro/build-release", "0_6_0"], text=True).strip()
     log_directory = options.log_directory.resolve()
     log_directory.mkdir(parents=True, exist_ok=True)
     jobs = select_jobs(JobFactory(read_costs(), log_directory, [f"-D{text}" for text in options.properties]), options)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""During an upgrade from 0.4.0, the nodes of both releases must run each other's query fragments.
+"""During an upgrade from 0.6.0, the nodes of both releases must run each other's query fragments.
 
-Node 1 runs the release under test, and nodes 2 and 3 run 0.4.0. The analytic suites run through a gateway of each release, and
+Node 1 runs the release under test, and nodes 2 and 3 run 0.6.0. The analytic suites run through a gateway of each release, and
 compare their answers with DuckDB's. --control runs the release under test on all nodes.
 """
 
@@ -21,7 +21,7 @@ def main() -> tuple[bool, str]:
     for suites in SUITES_BY_DATA_SET:
         with create_fault_cluster() as cluster:
             cluster.memory = "2g"
-            cluster.launcher = LAUNCHER if IS_CONTROL else get_earlier_launcher("LIVEMIRROR_0_4_0")
+            cluster.launcher = LAUNCHER if IS_CONTROL else get_earlier_launcher("LIVEMIRROR_0_6_0")
             cluster.start_nodes(2, 3)
             cluster.wait_until_ready(2, 3)
             cluster.launcher = LAUNCHER

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a 0.5.0 cluster with every kind of source and relation node by node under load, with the steps of CHANGELOG.md, and compares
+"""Upgrades a 0.6.0 cluster with every kind of source and relation node by node under load, and compares
 every row on every node after each step. It then restores a backup of each release, and continues all sources into it.
 
 --secure adds a security_directory, and --s3 an S3 store. --control runs the release under test from the start.
@@ -25,13 +25,13 @@ OPTIONS = parser.parse_args()
 
 
 def main() -> tuple[bool, str]:
-    first_launcher = LAUNCHER if OPTIONS.control else get_earlier_launcher("LIVEMIRROR_0_5_0")
+    first_launcher = LAUNCHER if OPTIONS.control else get_earlier_launcher("LIVEMIRROR_0_6_0")
     with ExitStack() as exit_stack:
         cluster = FeatureCluster(exit_stack, create_security_directory(exit_stack, first_launcher) if OPTIONS.secure else None)
         if OPTIONS.s3:
             cluster.enable_s3(WORKER_ID)
         cluster.launcher = cluster_module.LAUNCHER = first_launcher
-        workload = Workload(cluster, exit_stack, None if OPTIONS.control else first_launcher)
+        workload = Workload(cluster, exit_stack, None)
         workload.start_workload()
         workload.create_snapshot("before_upgrade")
         workload.check_cluster()
@@ -45,10 +45,7 @@ def main() -> tuple[bool, str]:
             cluster.start_nodes(node_id)
             cluster.wait_until_ready(*cluster.processes)
             log_event(f"upgraded {node_id=}")
-            workload.check_cluster(excluded_names=tuple(case.name for case in workload.kafka_cases))
-        if not OPTIONS.control:
-            workload.upgrade_kafka_sources(cluster)
-        workload.check_cluster()
+            workload.check_cluster()
         workload.create_snapshot("after_upgrade")
         backups.append(workload.create_backup())
         workload.check_cluster()

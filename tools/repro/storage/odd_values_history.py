@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Bursts of partial updates with odd and long values equal a model, across kills and added columns.
 
---upgrade starts on LIVEMIRROR_0_4_0, and restarts each node with this build. Usage: [--upgrade] [SEED]
+--upgrade starts on LIVEMIRROR_0_6_0, and restarts each node with this build. Usage: [--upgrade] [SEED]
 """
 
 import hashlib
@@ -63,7 +63,7 @@ def main() -> tuple[bool, str]:
     random.seed(SEED)
     with create_fault_cluster(SEED) as cluster:
         cluster.memory, cluster.extra_config = "1g", ["checkpoint_interval_seconds = 3"]
-        cluster.launcher = os.environ["LIVEMIRROR_0_4_0"] if "--upgrade" in sys.argv else LAUNCHER
+        cluster.launcher = os.environ["LIVEMIRROR_0_6_0"] if "--upgrade" in sys.argv else LAUNCHER
         cluster.start_nodes(1, 2, 3)
         cluster.wait_until_ready(1, 2, 3)
         cluster.launcher = LAUNCHER
