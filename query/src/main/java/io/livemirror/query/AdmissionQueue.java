@@ -2,308 +2,197 @@ package io.livemirror.query;
 
 import io.livemirror.core.thread.FairQueue;
 import io.livemirror.core.thread.ResourceShare;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits how many queries a gateway runs at a time, separately for each class of cost, so that no query waits behind much
- * more expensive ones. Within a class, roles take turns by their cost. Within a role, cheaper queries overtake for a bounded time.
- * A query that outgrows its class moves to the next. If that one is full, the query starts again in its queue, because underestimated queries
- * would otherwise run without a limit, and starve those that wait there. The last class can stay full for hours, so one query of
- * each role continues beside it instead, for as long as it holds little memory. Thread-safe.
+ * Limits how many queries run at a time, separately for each class of cost, so that no query waits behind much more expensive ones. Expensive queries
+ * are parallel, so a few keep all cores busy, and more would only divide the memory. Within a class, roles take turns by their cost, and a role's oldest
+ * query goes first. Each gateway has one for its cheap queries, and the {@link AdmissionCoordinator} one for the cluster's others. Thread-safe.
+ * See journal/decisions/cluster-admission.md.
  */
-final class AdmissionQueue {
-    /** A query lets a later one of half its cost go first for this long. */
-    private static final long DELAY_PER_DOUBLING_NANOS = TimeUnit.SECONDS.toNanos(5);
+final class AdmissionQueue implements CostPermit.Issuer {
+    /** A cheaper query would lose more to the coordinator's round trip than it could harm others. */
+    static final long MAX_CHEAP_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
-    /** All roles together run this many times the queries of one. The first queries of further roles can double that. */
-    private static final int FULL_ROLE_COUNT = 3;
+    /** The CPU time on a query's busiest node at which each class ends. */
+    private static final long[] CLASS_END_MILLIS = {5, 30, 200, 1_000, 10_000, 100_000, 1_000_000, 10_000_000};
 
+    /** The limits of the classes from the third on. The last applies to all further ones. */
+    private static final int[] EXPENSIVE_LIMITS = {9, 6, 4, 3};
+
+    private static final int CHEAP_CLASS_COUNT = 2;
+    private static final int MIN_CHEAP_LIMIT = 6;
+    private static final int LIMIT_WITHOUT_MEMORY = 2;
+    private static final int STALL_FACTOR_WITHOUT_MEMORY = 10;
     private static final long MIN_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** While queries wait for the node's memory, a class above this cost admits a query only beside fewer than two others. */
-    static final long MAX_CHEAP_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-    private static final int RUNNING_COUNT_UNDER_PRESSURE = 2;
-
-    /** A query that has used this much CPU time may run for hours. */
-    private static final long MIN_LONG_COST_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Queries that hold less on each node compete only for CPU time, which the scheduler divides by role. */
-    private static final long MAX_SMALL_QUERY_BYTES = 1 << 20;
-
-    private final BooleanSupplier isUnderMemoryPressure;
     private final int maxRunningCount;
-    private final List<CostClass> classes;
-    /** The small queries that have outgrown their class while the last one was full. */
-    private final Map<ResourceShare, Permit> smallQueries = new HashMap<>();
+    private final long memoryBytes;
+    private final Map<CostPermit.Lane, List<CostClass>> classesByLane = new EnumMap<>(CostPermit.Lane.class);
+    private final List<CostClass> expensiveClasses = new ArrayList<>();
 
-    private long tickCount;
-
-    /** A role that runs queries in one class. */
-    private static final class RunningRole {
-        int runningCount;
-        long lastGrantTick;
-    }
-
-    /** The queries that take less than {@code maxCostNanos} of CPU time on their busiest node. */
     private final class CostClass {
-        final long maxCostNanos;
-        final int runningCountPerRole;
-        final int maxStalledTickCount;
-        final Set<Permit> running = new LinkedHashSet<>();
-        final Map<ResourceShare, RunningRole> runningRoles = new HashMap<>();
-        final FairQueue<Permit> waiting = new FairQueue<>(
-                0,
-                () -> new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos)));
-        long lastExtraGrantTick;
-        /** Excludes each role's queries beyond {@link #runningCountPerRole}, which must not keep other roles out. */
-        int regularCount;
+        final int limit;
+        final boolean isExpensive;
+        final Set<CostPermit> running = new HashSet<>();
+        final FairQueue<CostPermit> waiting = new FairQueue<>(
+                0, () -> new PriorityQueue<>(Comparator.comparingLong(permit -> permit.queryStartMicros)));
 
-        CostClass(long maxCostMillis, int runningCountPerRole, int maxStalledTickCount) {
-            maxCostNanos = TimeUnit.MILLISECONDS.toNanos(maxCostMillis);
-            this.runningCountPerRole = Math.min(runningCountPerRole, maxRunningCount);
-            this.maxStalledTickCount = maxStalledTickCount;
+        /** The ticks in which permits have waited and none was granted. */
+        int stalledTickCount;
+
+        CostClass(int limit, boolean isExpensive) {
+            this.limit = Math.min(limit, maxRunningCount);
+            this.isExpensive = isExpensive;
         }
 
         void grantPermits() {
-            boolean hasGranted = true;
-            while (hasGranted) {
-                hasGranted = grantFirst(this::hasRoomFor);
+            while (waiting.getSize() > 0 && running.size() < maxRunningCount) {
+                CostPermit next =
+                        running.size() * 3 < limit * 2 && !isExpensive ? waiting.pollFirst() : pollWithinLimits();
+                if (next == null) {
+                    return;
+                }
+                startRunning(next);
             }
+        }
+
+        /** A role gets two thirds of the limit, and what it runs beyond that keeps no other role out. */
+        private @Nullable CostPermit pollWithinLimits() {
+            int roleLimit = limit == maxRunningCount ? limit : Math.ceilDiv(2 * limit, 3);
+            Map<ResourceShare, Double> loads = new HashMap<>();
+            running.forEach(permit -> loads.merge(permit.share, isExpensive ? permit.nodeFraction : 1.0, Double::sum));
+            double load = loads.values().stream()
+                    .mapToDouble(roleLoad -> Math.min(roleLoad, roleLimit))
+                    .sum();
+            if (load >= limit) {
+                return null;
+            }
+            long freeBytes = computeFreeBytes();
+            // Smaller grants must not overtake the first for ever.
+            if (!fitsGrant(Objects.requireNonNull(waiting.peekFirst()), freeBytes)) {
+                return null;
+            }
+            return waiting.pollFirst(permit -> loads.getOrDefault(permit.share, 0.0) < roleLimit
+                    && fitsGrant(permit, freeBytes)
+                    && !(isExpensive && permit.isShortOfMemory && running.size() >= LIMIT_WITHOUT_MEMORY));
+        }
+
+        private boolean fitsGrant(CostPermit permit, long freeBytes) {
+            return !isExpensive || running.isEmpty() || permit.grantBytes <= Math.max(0, freeBytes);
         }
 
         /**
-         * Admits one more query of a role that has started none for a while, so that a few very long queries cannot block it. Among many roles
-         * there is always one, so the interval grows with each query beyond the limit of all roles, until it matches the rate at which they end.
-         * Long queries count only under memory pressure, because a shorter one must not wait for their end.
+         * Admits one more query if none has started for a while, because the running ones may be asleep or stalled. The interval grows with each
+         * one beyond the limit, until it matches the rate at which they end.
          */
-        void grantExtraPermit() {
-            long stalledTick = tickCount - maxStalledTickCount;
-            long excessCount = regularCount - 2L * getTotalCount();
-            if (excessCount > 0 && !isUnderMemoryPressure.getAsBoolean()) {
-                excessCount -= running.stream()
-                        .filter(permit -> permit.measuredCostNanos.getAsLong() >= MIN_LONG_COST_NANOS)
-                        .count();
+        void grantIfStalled() {
+            CostPermit first = waiting.peekFirst();
+            stalledTickCount = first == null ? 0 : stalledTickCount + 1;
+            if (first == null || running.size() >= maxRunningCount) {
+                return;
             }
-            if (lastExtraGrantTick < stalledTick - Math.max(0, excessCount) * maxStalledTickCount
-                    && running.size() < maxRunningCount
-                    && grantFirst(permit -> {
-                        RunningRole role = runningRoles.get(permit.share);
-                        return (role == null ? permit.requestTick : role.lastGrantTick) < stalledTick
-                                && !permit.isShortOfMemory.getAsBoolean();
-                    })) {
-                lastExtraGrantTick = tickCount;
+            boolean hasMemory = !first.isShortOfMemory && fitsGrant(first, computeFreeBytes());
+            int intervalTicks = (isExpensive ? QueryService.TICKS_PER_SECOND : 1)
+                    * (hasMemory ? 1 : STALL_FACTOR_WITHOUT_MEMORY)
+                    * Math.max(1, running.size() - limit + 2);
+            if (stalledTickCount >= intervalTicks) {
+                startRunning(Objects.requireNonNull(waiting.pollFirst()));
             }
         }
 
-        boolean hasRoomFor(Permit permit) {
-            if (maxCostNanos > MAX_CHEAP_COST_NANOS
-                    && running.size() >= RUNNING_COUNT_UNDER_PRESSURE
-                    && isUnderMemoryPressure.getAsBoolean()) {
-                return false;
-            }
-            RunningRole role = runningRoles.get(permit.share);
-            return role == null
-                    ? regularCount < 2 * getTotalCount()
-                    : regularCount < getTotalCount() && role.runningCount < runningCountPerRole;
-        }
-
-        /** A few queries beyond one role's limit cost less than their restarts. */
-        boolean isFullFor(Permit permit) {
-            return running.size() >= (isUnderMemoryPressure.getAsBoolean() ? 1 : 2) * getTotalCount()
-                    && !hasRoomFor(permit);
-        }
-
-        int getTotalCount() {
-            return Math.min(FULL_ROLE_COUNT * runningCountPerRole, maxRunningCount);
-        }
-
-        boolean grantFirst(Predicate<Permit> isEligible) {
-            Permit next = waiting.pollFirst(isEligible);
-            if (next != null) {
-                waiting.chargeCost(next.share, Math.max(next.expectedCostNanos, MIN_CHARGED_NANOS));
-                addRunning(next);
-                next.isGranted = true;
-                next.grantListener.run();
-            }
-            return next != null;
-        }
-
-        void addRunning(Permit permit) {
-            permit.costClass = this;
+        void startRunning(CostPermit permit) {
+            waiting.chargeCost(permit.share, Math.max(permit.costNanos, MIN_CHARGED_NANOS));
             running.add(permit);
-            RunningRole role = runningRoles.computeIfAbsent(permit.share, _ -> new RunningRole());
-            regularCount += ++role.runningCount <= runningCountPerRole ? 1 : 0;
-            role.lastGrantTick = tickCount;
-        }
-
-        void removeRunning(Permit permit) {
-            if (running.remove(permit)) {
-                RunningRole role = Objects.requireNonNull(runningRoles.get(permit.share));
-                regularCount -= role.runningCount <= runningCountPerRole ? 1 : 0;
-                if (--role.runningCount == 0) {
-                    runningRoles.remove(permit.share);
-                }
-            }
+            stalledTickCount = 0;
+            permit.markGranted();
         }
     }
 
-    /** One query's position in the queue, and then its right to run. */
-    final class Permit {
-        private final ResourceShare share;
-        private final long requestTick = tickCount;
-        private final long expectedCostNanos;
-        private final long deadlineNanos;
-        private final LongSupplier measuredCostNanos;
-        private final LongSupplier heldBytes;
-        private final BooleanSupplier isShortOfMemory;
-        private final BooleanSupplier restarter;
-        private final Runnable grantListener;
-        private CostClass costClass;
-        private volatile boolean isGranted;
-
-        private Permit(
-                ResourceShare share,
-                long expectedCostNanos,
-                LongSupplier measuredCostNanos,
-                LongSupplier heldBytes,
-                BooleanSupplier isShortOfMemory,
-                BooleanSupplier restarter,
-                Runnable grantListener) {
-            deadlineNanos = System.nanoTime()
-                    + DELAY_PER_DOUBLING_NANOS
-                            * (Long.SIZE - Long.numberOfLeadingZeros(TimeUnit.NANOSECONDS.toMillis(expectedCostNanos)));
-            costClass = findClass(expectedCostNanos);
-            this.share = share;
-            this.expectedCostNanos = expectedCostNanos;
-            this.measuredCostNanos = measuredCostNanos;
-            this.heldBytes = heldBytes;
-            this.isShortOfMemory = isShortOfMemory;
-            this.restarter = restarter;
-            this.grantListener = grantListener;
-        }
-
-        boolean isGranted() {
-            return isGranted;
-        }
-
-        long getExpectedCostNanos() {
-            return expectedCostNanos;
-        }
-
-        /** Leaves the queue or frees the permit. Idempotent. */
-        void release() {
-            releasePermit(this);
-        }
-    }
-
-    AdmissionQueue(int maxRunningCount, int threadCount, BooleanSupplier isUnderMemoryPressure) {
-        this.isUnderMemoryPressure = isUnderMemoryPressure;
+    /** The grants of all expensive queries together must fit {@code memoryBytes}, except for each class's first. */
+    AdmissionQueue(int maxRunningCount, int threadCount, long memoryBytes) {
         this.maxRunningCount = maxRunningCount;
-        // Expensive queries are parallel, so a few keep all cores busy, and more would only divide the memory.
-        classes = List.of(
-                new CostClass(5, maxRunningCount, 1),
-                new CostClass(20, Math.max(4, threadCount / 2), 1),
-                new CostClass(100, Math.max(2, threadCount / 4), QueryService.TICKS_PER_SECOND),
-                new CostClass(Long.MAX_VALUE, Math.max(2, threadCount / 8), 2 * QueryService.TICKS_PER_SECOND));
-    }
-
-    /**
-     * Returns a permit that is granted now or later. {@code grantListener} runs when it is, and must not block. While
-     * {@code isShortOfMemory} holds, the role gets no more than its usual number of permits. {@code restarter} makes the query start again, or returns
-     * false if it cannot. {@code heldBytes} is its memory on the node where it holds most.
-     */
-    synchronized Permit requestPermit(
-            ResourceShare share,
-            long expectedCostNanos,
-            LongSupplier measuredCostNanos,
-            LongSupplier heldBytes,
-            BooleanSupplier isShortOfMemory,
-            BooleanSupplier restarter,
-            Runnable grantListener) {
-        Permit permit = new Permit(
-                share, expectedCostNanos, measuredCostNanos, heldBytes, isShortOfMemory, restarter, grantListener);
-        permit.costClass.waiting.addElement(share, permit);
-        permit.costClass.grantPermits();
-        return permit;
-    }
-
-    /** Moves the queries that have outgrown their class, and grants the permits that are due. */
-    synchronized void onTick() {
-        tickCount++;
-        for (Permit permit : List.copyOf(smallQueries.values())) {
-            if (permit.heldBytes.getAsLong() >= MAX_SMALL_QUERY_BYTES) {
-                smallQueries.remove(permit.share);
-                // The restart of a long query would lose an unbounded amount of work.
-                if (permit.measuredCostNanos.getAsLong() >= MIN_LONG_COST_NANOS) {
-                    classes.getLast().addRunning(permit);
-                } else {
-                    movePermit(permit, classes.getLast());
-                }
+        this.memoryBytes = memoryBytes;
+        for (CostPermit.Lane lane : CostPermit.Lane.values()) {
+            List<CostClass> classes = new ArrayList<>(List.of(
+                    new CostClass(maxRunningCount, false),
+                    new CostClass(Math.max(MIN_CHEAP_LIMIT, threadCount), false)));
+            for (int index = 0; classes.size() <= CLASS_END_MILLIS.length; index++) {
+                classes.add(new CostClass(EXPENSIVE_LIMITS[Math.min(index, EXPENSIVE_LIMITS.length - 1)], true));
             }
-        }
-        for (CostClass costClass : classes) {
-            for (Permit permit : List.copyOf(costClass.running)) {
-                long costNanos = permit.measuredCostNanos.getAsLong();
-                if (costNanos >= costClass.maxCostNanos) {
-                    costClass.removeRunning(permit);
-                    movePermit(permit, findClass(costNanos));
-                }
-            }
-            costClass.grantPermits();
-            costClass.grantExtraPermit();
+            classesByLane.put(lane, classes);
+            expensiveClasses.addAll(classes.subList(CHEAP_CLASS_COUNT, classes.size()));
         }
     }
 
-    private void movePermit(Permit permit, CostClass nextClass) {
-        if (!nextClass.isFullFor(permit)) {
-            nextClass.addRunning(permit);
-        } else if (nextClass == classes.getLast() && mayRunAsSmallQuery(permit)) {
-            smallQueries.put(permit.share, permit);
-        } else if (!permit.restarter.getAsBoolean()) {
-            nextClass.addRunning(permit);
-        }
-    }
-
-    private boolean mayRunAsSmallQuery(Permit permit) {
-        return permit.heldBytes.getAsLong() < MAX_SMALL_QUERY_BYTES
-                && smallQueries.size() < maxRunningCount
-                && !smallQueries.containsKey(permit.share)
-                && !classes.getLast().runningRoles.containsKey(permit.share)
-                && !isUnderMemoryPressure.getAsBoolean();
-    }
-
-    synchronized int getWaitingCount() {
-        return classes.stream()
-                .mapToInt(costClass -> costClass.waiting.getSize())
-                .sum();
-    }
-
-    private CostClass findClass(long costNanos) {
+    static int findClassIndex(long costNanos) {
         int index = 0;
-        while (costNanos >= classes.get(index).maxCostNanos) {
+        while (index < CLASS_END_MILLIS.length && TimeUnit.NANOSECONDS.toMillis(costNanos) >= CLASS_END_MILLIS[index]) {
             index++;
         }
-        return classes.get(index);
+        return index;
     }
 
-    private synchronized void releasePermit(Permit permit) {
-        if (permit.isGranted) {
-            smallQueries.remove(permit.share, permit);
-            permit.costClass.removeRunning(permit);
+    /** A permit that is already granted counts as running. */
+    @Override
+    public synchronized void addPermit(CostPermit permit) {
+        CostClass costClass = findClass(permit);
+        if (permit.isGranted()) {
+            costClass.startRunning(permit);
         } else {
-            permit.costClass.waiting.removeElement(permit.share, permit);
+            costClass.waiting.addElement(permit.share, permit);
+            costClass.grantPermits();
         }
-        permit.costClass.grantPermits();
+    }
+
+    @Override
+    public synchronized void forceGrant(CostPermit permit) {
+        if (!permit.isGranted() && findClass(permit).waiting.removeElement(permit.share, permit)) {
+            findClass(permit).startRunning(permit);
+        }
+    }
+
+    @Override
+    public synchronized void removePermit(CostPermit permit) {
+        CostClass costClass = findClass(permit);
+        if (!costClass.running.remove(permit) && !permit.isGranted()) {
+            costClass.waiting.removeElement(permit.share, permit);
+        }
+        costClass.grantPermits();
+    }
+
+    /** Grants the permits for which another class has freed memory, and those that are overdue. */
+    synchronized void onTick() {
+        for (List<CostClass> classes : classesByLane.values()) {
+            for (CostClass costClass : classes) {
+                costClass.grantPermits();
+                costClass.grantIfStalled();
+            }
+        }
+    }
+
+    private long computeFreeBytes() {
+        long freeBytes = memoryBytes;
+        for (CostClass costClass : expensiveClasses) {
+            for (CostPermit permit : costClass.running) {
+                freeBytes -= permit.grantBytes;
+            }
+        }
+        return freeBytes;
+    }
+
+    private CostClass findClass(CostPermit permit) {
+        return Objects.requireNonNull(classesByLane.get(permit.lane)).get(findClassIndex(permit.costNanos));
     }
 }

@@ -113,6 +113,7 @@ final class FragmentWorker {
                 fragment.sender.recordCredit(message.getLong());
                 fragment.answerPoll();
             }
+            case SUSPEND -> fragment.suspend(message.getLong());
             default -> fragment.cancel("its gateway cancelled it");
         }
     }
@@ -126,6 +127,7 @@ final class FragmentWorker {
 
     void onTick() {
         sessionsByStageId.values().forEach(ExchangeSession::onTick);
+        fragments.values().forEach(WorkerFragment::countSuspendedTick);
         node.watermarks().getLocalScanCount().set((int) fragments.values().stream()
                 .filter(WorkerFragment::sampleIsScanning)
                 .count());
@@ -203,6 +205,7 @@ final class FragmentWorker {
         private boolean hasProgressSincePoll;
         private long sampledCostNanos;
         private long reportedCostNanos;
+        private long suspendedTickCount;
         private int blockedTickCount;
 
         WorkerFragment(FragmentKey key, FragmentAssignment assignment, QueryTask task) {
@@ -292,6 +295,18 @@ final class FragmentWorker {
         /** Returns whether the recent samples show no CPU time, although the gateway accepts more results. */
         boolean isBlocked() {
             return blockedTickCount >= BLOCKED_TICKS;
+        }
+
+        synchronized void suspend(long tickCount) {
+            suspendedTickCount = tickCount;
+            task.setSuspended(tickCount > 0);
+        }
+
+        /** A suspension expires, because the message that ends it may be lost. */
+        synchronized void countSuspendedTick() {
+            if (suspendedTickCount > 0) {
+                suspend(suspendedTickCount - 1);
+            }
         }
 
         synchronized void answerPoll() {

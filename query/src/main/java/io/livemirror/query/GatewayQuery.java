@@ -62,7 +62,8 @@ final class GatewayQuery {
     private final QueryRequest request;
     private final QueryTask task;
     private final ResultBuffer result;
-    private final QueryAdmission admission;
+    private final GroupAdmission groupAdmission;
+    private final CostAdmission costAdmission;
     private long sampledCostNanos;
     private int blockedTickCount;
     private int unreportedTickCount = REPORT_TIMEOUT_TICKS;
@@ -90,42 +91,51 @@ final class GatewayQuery {
             SnapshotChooser chooser,
             GatewaySnapshots snapshots,
             QueryCosts costs,
-            GroupPermits groupPermits,
+            GatewayAdmission admission,
             ScanWorkers workers) {}
 
-    GatewayQuery(
-            Services services,
-            AdmissionQueue queue,
-            QueryRequest request,
-            QueryOwner owner,
-            AtomicLong reachedCostNanos) {
+    GatewayQuery(Services services, QueryRequest request, QueryOwner owner, AtomicLong reachedCostNanos) {
+
         this.services = services;
 
         this.request = request;
         task = services.node.scheduler().createTask(request.snapshotOptions().needsFreshResult(), owner);
         result = new ResultBuffer(task, services.node.options().spillSpace());
         task.setReleaseHandler(result::requestRelease);
-        admission = new QueryAdmission(
-                services.groupPermits, queue, task, reachedCostNanos, () -> isRepeatable && result.tryRestart());
+        groupAdmission = new GroupAdmission(services.admission.groupPermits, task);
+        costAdmission = new CostAdmission(services.admission, task, reachedCostNanos, result::tryRestart);
     }
 
     int getGroupId() {
         return task.getOwner().share().groupId();
     }
 
+    private boolean isQueued() {
+        return groupAdmission.isQueued() || costAdmission.isQueued();
+    }
+
+    private void releasePermits() {
+        costAdmission.releasePermit();
+        groupAdmission.releaseGroupPermit();
+    }
+
     GroupLoad measureLoad() {
-        if (admission.isQueued()) {
+        if (isQueued()) {
             return new GroupLoad(0, 1);
         }
-        return task.getOwner().countsAsRunning() && !admission.isSuspended() ? new GroupLoad(1, 0) : GroupLoad.NONE;
+        return task.getOwner().countsAsRunning() && !groupAdmission.isSuspended()
+                ? new GroupLoad(1, 0)
+                : GroupLoad.NONE;
     }
 
     void onTick() {
-        admission.onTick(!result.hasSpace() && !result.isSpilling() && task.isWaitingForSignal());
+        costAdmission.onTick(isRepeatable && !result.isSpilling());
+        groupAdmission.onTick(
+                !costAdmission.isQueued() && !result.hasSpace() && !result.isSpilling() && task.isWaitingForSignal());
         boolean isIdle = outputWaitCount.get() > 0 && (task.isWaitingForSignal() || blockedTickCount > 0);
         unreportedTickCount = task.takeCostReport() ? 0 : Math.min(unreportedTickCount + 1, REPORT_TIMEOUT_TICKS);
         // A query that spills runs ahead for another role's sake.
-        if (admission.isQueued() || result.isSpilling() || (isIdle && unreportedTickCount == REPORT_TIMEOUT_TICKS)) {
+        if (isQueued() || result.isSpilling() || (isIdle && unreportedTickCount == REPORT_TIMEOUT_TICKS)) {
             result.recordTick(false);
         } else if (!isIdle || unreportedTickCount == 0) {
             result.recordTick(true);
@@ -136,7 +146,7 @@ final class GatewayQuery {
                 && query != null
                 && query.hasMovableLocalPart()
                 && result.tryRestart()) {
-            admission.releasePermits();
+            releasePermits();
         }
     }
 
@@ -179,14 +189,14 @@ final class GatewayQuery {
                 result.cancel(error);
             } finally {
                 completionListener.run();
-                admission.releasePermits();
-                if (isComplete && admission.hasEnteredCostClass()) {
+                releasePermits();
+                if (isComplete && costAdmission.hasStarted()) {
                     services.costs.recordCost(request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
-                    services.costs.recordShapeUsage(prediction, task.getCostNanos(), task.getHeldBytes());
-                } else if (admission.hasExceededExpectedCost()) {
+                    services.costs.recordShapeUsage(prediction, task.getCostNanos(), costAdmission.getPeakBytes());
+                } else if (costAdmission.hasStarted() && task.getCostNanos() > prediction.costNanos()) {
                     services.costs.recordIncompleteRun(
                             request.plan(), request.isAggregateCacheEnabled(), task.getCostNanos());
-                    services.costs.recordShapeUsage(prediction, task.getCostNanos(), task.getHeldBytes());
+                    services.costs.recordShapeUsage(prediction, task.getCostNanos(), costAdmission.getPeakBytes());
                 }
                 streamedSnapshot = null;
                 suspendedOrEnded.countDown();
@@ -205,12 +215,12 @@ final class GatewayQuery {
     /** Ends the query for its client at once, although its threads may stay blocked. */
     void abandonQuery(LivemirrorException cause) {
         result.cancel(cause);
-        admission.releasePermits();
+        releasePermits();
     }
 
     private @Nullable PlanStatistics executeQuery() {
         task.throwIfCancelled();
-        admission.waitForGroup(() -> false);
+        groupAdmission.waitForGroup(() -> false);
         // The plan also exists folded, and encoded for other nodes.
         ThreadBudget.holdBytes(3 * PlanNodes.estimateRetainedBytes(request.plan()));
         PlanNodes.visitNodes(request.plan(), node -> {
@@ -380,12 +390,14 @@ final class GatewayQuery {
 
     /** Returns whether the query had to wait. */
     private boolean waitForAdmission() {
-        return admission.waitForCostClass(() -> {
-            prediction = predictCost();
-            // A dashboard's first run says nothing about the next, which uses the cache.
-            task.setPredictedCost(prediction.isMeasured() && !task.hasFreshnessLimit() ? prediction.costNanos() : 0);
-            return prediction.costNanos();
-        });
+        if (costAdmission.hasStarted()) {
+            return false;
+        }
+        prediction = predictCost();
+        // A dashboard's first run says nothing about the next, which uses the cache.
+        boolean isReliable = task.hasFreshnessLimit() ? prediction.shapeHash() != null : prediction.isMeasured();
+        task.setPredictedCost(isReliable ? prediction.costNanos() : 0);
+        return costAdmission.waitForPermit(GatewayAdmission.chooseLane(request), prediction);
     }
 
     private CostPrediction predictCost() {
@@ -397,7 +409,26 @@ final class GatewayQuery {
                                 scan, catalog.listIndexedColumnIds(scan.table().id()))
                         ? 0
                         : request.estimatedRowCounts().applyAsLong(scan.table().id()),
-                Math.max(1, Math.min(catalog.nodes().size(), catalog.sources().size())));
+                Math.max(1, Math.min(catalog.nodes().size(), catalog.sources().size())),
+                (float) Math.clamp(
+                        2.0 * countReadSources() / Math.max(1, catalog.nodes().size()), 0.01, 1));
+    }
+
+    private int countReadSources() {
+        int selectedCount = request.snapshotOptions().sourceNames().isEmpty()
+                ? request.catalog().sources().size()
+                : request.snapshotOptions().sourceNames().size();
+        AtomicInteger count = new AtomicInteger();
+        PlanNodes.visitNodes(request.plan(), node -> {
+            if (node instanceof Gather gather) {
+                count.accumulateAndGet(
+                        gather.sourceNames() == null
+                                ? selectedCount
+                                : gather.sourceNames().size(),
+                        Math::max);
+            }
+        });
+        return count.get();
     }
 
     private @Nullable PlanStatistics executePlan(@Nullable QuerySnapshot snapshot) {
@@ -463,7 +494,7 @@ final class GatewayQuery {
     private void outputPart(List<DataType> types, Batch batch, long byteCount, long retainedBytes) {
         if (!result.hasSpace()) {
             // From here the client sets the pace, and an idle cursor must not keep other queries out.
-            admission.releaseCostPermit();
+            costAdmission.releasePermit();
             suspendedOrEnded.countDown();
         }
         while (true) {
@@ -475,7 +506,7 @@ final class GatewayQuery {
             }
             boolean mustSpill = !result.hasSpace();
             // The query that waits for this one's memory can hold the group's last permit.
-            admission.waitForGroup(result::isSpilling);
+            groupAdmission.waitForGroup(result::isSpilling);
             ThreadBudget.reserveForVector(byteCount, 2);
             if (!mustSpill) {
                 break;

@@ -6,7 +6,6 @@ import io.livemirror.core.thread.ResourceShare;
 import io.livemirror.protocol.transport.Channel;
 import io.livemirror.protocol.transport.Transport;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -18,17 +17,16 @@ import java.util.function.Supplier;
  * PermitCoordinator}. The gateway sends it all its permits after each change and each tick, so a lost message or a new coordinator needs no recovery. Thread-safe.
  */
 final class GroupPermits {
-    private static final int COORDINATOR_TIMEOUT_TICKS = QueryService.TICKS_PER_SECOND;
+
     /** For this long a new coordinator is sent only the granted permits, so that it knows those of the other gateways before it grants more. */
     private static final int HANDOVER_TICKS = 4;
 
     private final Transport transport;
     private final Supplier<Catalog> catalogs;
     private final Map<Long, Permit> permits = new LinkedHashMap<>();
-    private final Set<Integer> silentNodeIds = new HashSet<>();
+    private final CoordinatorChoice coordinator;
     private long nextPermitId = ThreadLocalRandom.current().nextLong();
-    private int coordinatorId = -1;
-    private int silentTickCount;
+
     private int handoverTickCount;
 
     /** One query's position in its group's queue, and then its right to run. */
@@ -60,6 +58,7 @@ final class GroupPermits {
     GroupPermits(Transport transport, Supplier<Catalog> catalogs) {
         this.transport = transport;
         this.catalogs = catalogs;
+        coordinator = new CoordinatorChoice(transport.getLocalNodeId(), catalogs);
     }
 
     boolean hasLimit(ResourceShare share) {
@@ -75,11 +74,9 @@ final class GroupPermits {
     }
 
     synchronized void onGrants(int senderNodeId, ByteBuffer message) {
-        silentNodeIds.remove(senderNodeId);
-        if (senderNodeId != coordinatorId) {
+        if (!coordinator.recordAnswer(senderNodeId)) {
             return;
         }
-        silentTickCount = 0;
         while (message.hasRemaining()) {
             Permit permit = permits.get(message.getLong());
             if (permit != null && !permit.isGranted) {
@@ -91,27 +88,20 @@ final class GroupPermits {
 
     synchronized void onTick() {
         handoverTickCount = Math.max(0, handoverTickCount - 1);
-        silentNodeIds.retainAll(catalogs.get().nodes().keySet());
+        Set<Integer> silentNodeIds = coordinator.onTick(!permits.isEmpty());
         if (!permits.isEmpty()) {
-            if (++silentTickCount > COORDINATOR_TIMEOUT_TICKS) {
-                silentNodeIds.add(coordinatorId);
-            }
             sendPermits();
         }
         silentNodeIds.forEach(nodeId -> sendPermits(nodeId, false));
     }
 
     private void sendPermits() {
-        int nodeId = catalogs.get().nodes().keySet().stream()
-                .filter(id -> !silentNodeIds.contains(id))
-                .findFirst()
-                .orElse(transport.getLocalNodeId());
-        if (nodeId != coordinatorId) {
-            handoverTickCount = coordinatorId < 0 ? 0 : HANDOVER_TICKS;
-            coordinatorId = nodeId;
-            silentTickCount = 0;
+        int previousId = coordinator.getCoordinatorId();
+        int nodeId = coordinator.chooseCoordinator();
+        if (nodeId != previousId) {
+            handoverTickCount = previousId == CoordinatorChoice.NO_NODE ? 0 : HANDOVER_TICKS;
         }
-        sendPermits(coordinatorId, handoverTickCount == 0);
+        sendPermits(nodeId, handoverTickCount == 0);
     }
 
     private void sendPermits(int nodeId, boolean includesWaiting) {

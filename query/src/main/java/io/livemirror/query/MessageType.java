@@ -39,6 +39,8 @@ enum MessageType implements WireConstant {
     RELEASE_REQUEST(10),
     /** To the gateway: the CPU time of a running fragment so far, in nanoseconds, and the bytes that it holds, at each tick in which that time has grown. */
     COST_REPORT(11),
+    /** To a worker: for how many ticks to suspend the fragment, or 0 to resume it. Needs feature level 5. */
+    SUSPEND(12),
     /** Between the nodes of the stage with this id: only the fields of an {@link ExchangeLink}. */
     EXCHANGE_STATUS(20),
     /** Those fields, the id of a stream, the number and the length of a batch, and its next bytes. */
@@ -61,7 +63,11 @@ enum MessageType implements WireConstant {
     /** To the {@link PermitCoordinator}: all permits of a gateway. */
     PERMITS(40),
     /** To a gateway: the ids of its granted permits. */
-    GRANTS(41);
+    GRANTS(41),
+    /** To the {@link AdmissionCoordinator}, with a sequence number as its id: all {@link CostPermit}s of a gateway. Needs feature level 5. */
+    COST_PERMITS(42),
+    /** To a gateway, with the last of those numbers: the ids of its granted permits. */
+    COST_GRANTS(43);
 
     private static final List<MessageType> CONSTANTS = List.of(values());
 

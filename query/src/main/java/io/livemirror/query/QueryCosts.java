@@ -53,7 +53,11 @@ final class QueryCosts {
      * of scans, where it could not correct the prediction.
      */
     CostPrediction predictCost(
-            PlanNode plan, boolean usesCache, ToLongFunction<PlanNode.TableScan> estimatedRowCounts, int nodeCount) {
+            PlanNode plan,
+            boolean usesCache,
+            ToLongFunction<PlanNode.TableScan> estimatedRowCounts,
+            int nodeCount,
+            float nodeFraction) {
         Entry entry = findEntry(hashPlan(plan, usesCache));
         long rowCount = countScannedRows(plan, estimatedRowCounts);
         long nodeRowCount = Math.ceilDiv(rowCount, nodeCount);
@@ -61,17 +65,19 @@ final class QueryCosts {
             long costNanos = rowCount <= MAX_SMALL_ROW_COUNT && entry.lowestNanos != NO_COMPLETE_RUN
                     ? entry.lowestNanos
                     : Math.min(entry.lastNanos, entry.previousNanos);
-            return new CostPrediction(costNanos, 0, nodeRowCount, null, true);
+            return new CostPrediction(costNanos, 0, nodeRowCount, nodeFraction, null, true);
         }
         // The cost of a small plan is mostly fixed, and is higher on a cold node.
         Integer shapeHash = rowCount <= MAX_SMALL_ROW_COUNT ? null : PlanShapes.hashShape(plan);
         PlanShapes.Usage usage = shapeHash == null ? null : shapes.findUsage(shapeHash);
         return usage == null
-                ? new CostPrediction(nodeRowCount * ESTIMATED_NANOS_PER_ROW, 0, nodeRowCount, shapeHash, false)
+                ? new CostPrediction(
+                        nodeRowCount * ESTIMATED_NANOS_PER_ROW, 0, nodeRowCount, nodeFraction, shapeHash, false)
                 : new CostPrediction(
                         (long) (nodeRowCount * usage.nanosPerRow()),
                         (long) usage.heldBytes(),
                         nodeRowCount,
+                        nodeFraction,
                         shapeHash,
                         true);
     }

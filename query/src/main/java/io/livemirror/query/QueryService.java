@@ -12,12 +12,9 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.core.io.DiskSpace;
 import io.livemirror.core.libc.TimeSlice;
 import io.livemirror.core.time.Clock;
-import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.memory.RoleMemories;
-import io.livemirror.execution.plan.PlanNode;
-import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scheduler.QueryScheduler;
 import io.livemirror.execution.scheduler.QueryTask;
 import io.livemirror.execution.scheduler.TaskTimes;
@@ -36,7 +33,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -66,11 +62,6 @@ public final class QueryService implements QueryGateway, AutoCloseable {
     private final PinClient pinClient;
     private final PinServer pinServer;
     private final IndexMaintainer indexMaintainer;
-    // Separate queues keep a burst of scans from delaying dashboards.
-    private final AdmissionQueue freshAdmission;
-    private final AdmissionQueue defaultAdmission;
-    /** A cached dashboard that waited behind the others would lose its partial aggregates, and become a scan. */
-    private final AdmissionQueue cachedAdmission;
 
     private final Set<GatewayQuery> queries = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
@@ -106,17 +97,13 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new SnapshotChooser(node, Clock.SYSTEM),
                 new GatewaySnapshots(node),
                 new QueryCosts(),
-                new GroupPermits(node.transport(), catalogs::getCatalog),
+                new GatewayAdmission(node),
                 new ScanWorkers(catalogs, remoteFragments));
         permitCoordinator = new PermitCoordinator(node.transport());
         pinClient = new PinClient(node.transport());
         pinServer = new PinServer(node);
         worker = new FragmentWorker(node, pinClient);
         indexMaintainer = new IndexMaintainer(catalogs, stores);
-        BooleanSupplier isUnderPressure = () -> memory.isUnderPressure() || HeapGuard.SYSTEM.isUnderPressure();
-        freshAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount(), isUnderPressure);
-        cachedAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount(), isUnderPressure);
-        defaultAdmission = new AdmissionQueue(options.maxRunningQueries(), options.threadCount(), isUnderPressure);
     }
 
     /** Starts the service and makes it the receiver of {@link Channel#QUERY}. */
@@ -139,9 +126,7 @@ public final class QueryService implements QueryGateway, AutoCloseable {
         AtomicLong reachedCostNanos = new AtomicLong();
         return new PreemptibleResult(
                 request.owner(),
-                owner -> startAttempt(
-                        request,
-                        () -> new GatewayQuery(services, chooseAdmission(request), request, owner, reachedCostNanos)));
+                owner -> startAttempt(request, () -> new GatewayQuery(services, request, owner, reachedCostNanos)));
     }
 
     private QueryResult startAttempt(QueryRequest request, Supplier<GatewayQuery> queryFactory) {
@@ -173,30 +158,6 @@ public final class QueryService implements QueryGateway, AutoCloseable {
 
     QueryNode getNode() {
         return node;
-    }
-
-    private AdmissionQueue chooseAdmission(QueryRequest request) {
-        if (!request.snapshotOptions().needsFreshResult()) {
-            return defaultAdmission;
-        }
-        return request.isAggregateCacheEnabled() && aggregatesScan(request.plan(), false)
-                ? cachedAdmission
-                : freshAdmission;
-    }
-
-    /** Returns whether the plan has an aggregate over a projected table scan, which is what the cache holds. */
-    private static boolean aggregatesScan(PlanNode plan, boolean isAggregated) {
-        if (plan instanceof PlanNode.TableScan) {
-            return isAggregated;
-        }
-        boolean aggregatesInput =
-                plan instanceof PlanNode.Aggregate || (isAggregated && plan instanceof PlanNode.Project);
-        for (PlanNode input : PlanNodes.getInputs(plan)) {
-            if (aggregatesScan(input, aggregatesInput)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     @Override
@@ -288,11 +249,9 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             pinServer.onTick();
             failQueriesOnStalledDisk();
             queries.forEach(GatewayQuery::onTick);
-            services.groupPermits().onTick();
+            services.admission().onTick();
             permitCoordinator.onTick();
-            cachedAdmission.onTick();
-            freshAdmission.onTick();
-            defaultAdmission.onTick();
+
             node.scheduler().adjustSlotCounts(stores.getReplayCpuNanos());
             revokePinIfDiskIsFull();
         } catch (RuntimeException | OutOfMemoryError e) {
@@ -332,11 +291,13 @@ public final class QueryService implements QueryGateway, AutoCloseable {
             long id = message.getLong();
             switch (type) {
                 case START, START_CACHED -> worker.onStart(type, senderNodeId, id, message);
-                case CHUNK, CREDIT, POLL, CANCEL -> worker.onMessage(type, senderNodeId, id, message);
+                case CHUNK, CREDIT, POLL, CANCEL, SUSPEND -> worker.onMessage(type, senderNodeId, id, message);
                 case EXCHANGE_STATUS, EXCHANGE_DATA, EXCHANGE_END ->
                     worker.onExchangeMessage(type, senderNodeId, id, message);
                 case PERMITS -> permitCoordinator.onPermits(senderNodeId, message);
-                case GRANTS -> services.groupPermits().onGrants(senderNodeId, message);
+                case GRANTS -> services.admission().groupPermits.onGrants(senderNodeId, message);
+                case COST_PERMITS -> services.admission().coordinator.onPermits(senderNodeId, id, message);
+                case COST_GRANTS -> services.admission().cluster.onGrants(senderNodeId, id, message);
                 case PIN_OPEN, PIN_LIST, PIN_READ, PIN_RENEW, PIN_CLOSE ->
                     pinServer.onMessage(type, senderNodeId, id, message);
                 case PIN_REPLY, PIN_FAILURE -> pinClient.onMessage(type, senderNodeId, id, message);

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class RemoteFragment {
     private static final int CHUNK_BYTES = 2 << 20;
 
+    private static final int SUSPENSION_TICKS = 2 * QueryService.TICKS_PER_SECOND;
+
     private final Transport transport;
     private final int nodeId;
     private final long id;
@@ -28,6 +30,10 @@ final class RemoteFragment {
     private boolean isComplete;
     private @Nullable FragmentFailure failure;
     private long consumedBytes;
+
+    /** For the timer. */
+    private long suspensionEndTick;
+
     private long allowedBytes = ResultSender.MIN_WINDOW_BYTES;
 
     /** The entries of the messages that arrived since the last call, and what followed them. */
@@ -149,6 +155,15 @@ final class RemoteFragment {
             return isRunning();
         }
         return false;
+    }
+
+    /** Suspends and resumes the fragment with its query. For the timer. */
+    void updateSuspension(long tick) {
+        boolean isSuspended = getTask().isSuspended();
+        if (isSuspended ? suspensionEndTick - tick <= SUSPENSION_TICKS / 2 : suspensionEndTick > tick) {
+            suspensionEndTick = isSuspended ? tick + SUSPENSION_TICKS : tick;
+            MessageType.SUSPEND.sendValues(transport, nodeId, id, suspensionEndTick - tick);
+        }
     }
 
     synchronized void sendPoll() {

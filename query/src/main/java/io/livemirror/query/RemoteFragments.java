@@ -127,6 +127,7 @@ final class RemoteFragments {
         closeEndedWarmUpFragments();
         Map<Integer, Integer> pollCounts = new HashMap<>();
         for (RemoteFragment fragment : fragments.values()) {
+            fragment.updateSuspension(tick);
             // A few polls show that a node is alive. Hundreds of open cursors need only their leases renewed.
             if (fragment.onTick(tick, getLastMessageTick(fragment.getNodeId()).get())
                     && (pollCounts.merge(fragment.getNodeId(), 1, Integer::sum) <= MAX_FREQUENT_POLLS_PER_NODE

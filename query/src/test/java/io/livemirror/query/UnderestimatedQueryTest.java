@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** Queries whose estimate is 0 compute without end. */
 final class UnderestimatedQueryTest extends QueryTestBase {
     @Test
-    void surplusQueriesReturnToTheQueueAndACheapOneRuns() throws InterruptedException {
+    void surplusQueriesAreSuspendedOnTheirNodeAndACheapOneRuns() throws InterruptedException {
         cluster.raiseFeatureLevel();
         cluster.insertRows(1000, 10, 1);
         // Class loading could take the cheap query into the full class. This copy of its plan has a separate cost.
@@ -37,9 +37,17 @@ final class UnderestimatedQueryTest extends QueryTestBase {
                 .toList();
         try {
             QueryService gateway = cluster.services.get(1);
-            waitUntil(() -> gateway.getQueuedQueryCount() == 2);
+            waitUntil(() -> gateway.getQueuedQueryCount() >= 2);
             assertIdRange(startQuery(ALL_ROWS), 30);
-            waitUntil(() -> gateway.getQueuedQueryCount() == 2);
+
+            waitUntil(() -> countMessages(MessageType.SUSPEND) >= 2);
+
+            assertThat(cluster.network.sentMessages)
+                    .noneMatch(message -> message.type() == MessageType.CANCEL && message.receiverId() == 2);
+            results.subList(MAX_RUNNING_QUERIES, results.size()).forEach(QueryResult::close);
+            waitUntil(() -> gateway.getQueuedQueryCount() == 0);
+            assertThat(results.subList(0, MAX_RUNNING_QUERIES))
+                    .allMatch(result -> result.findUnreadRunNanos().isPresent());
         } finally {
             results.forEach(
                     result -> result.cancel(new LivemirrorException(SqlState.QUERY_CANCELED, "the test has ended")));
@@ -88,6 +96,12 @@ final class UnderestimatedQueryTest extends QueryTestBase {
             cursor.waitForSnapshot();
             waitUntil(() -> cursor.findUnreadRunNanos().orElseThrow() >= TimeUnit.SECONDS.toNanos(1));
         }
+    }
+
+    private long countMessages(MessageType type) {
+        return cluster.network.sentMessages.stream()
+                .filter(message -> message.type() == type)
+                .count();
     }
 
     private static SnapshotOptions selectSources(String... names) {

@@ -81,6 +81,8 @@ public final class QueryTask implements MemoryHolder {
     // Only the task's first thread uses this list, before any other exists.
     private final List<ParallelLoop> serialLoops = new ArrayList<>();
     private volatile boolean hasClient;
+    private volatile boolean isSuspended;
+    private final AtomicInteger sharedWorkCount = new AtomicInteger();
     private volatile long predictedCostNanos;
     private volatile boolean isParallel;
     private volatile int gatewayNodeId = TaskTimes.GATEWAY_TASK;
@@ -265,6 +267,16 @@ public final class QueryTask implements MemoryHolder {
         signalWaiters();
     }
 
+    /** Makes the task's threads wait in {@link #yieldSlot}, with their memory, or lets them continue. It also signals the waiters. Thread-safe. */
+    public void setSuspended(boolean suspends) {
+        isSuspended = suspends;
+        signalWaiters();
+    }
+
+    public boolean isSuspended() {
+        return isSuspended;
+    }
+
     public boolean hasFreshnessLimit() {
         return hasFreshnessLimit;
     }
@@ -304,9 +316,11 @@ public final class QueryTask implements MemoryHolder {
         QueryThread thread = QueryThread.getCurrent();
         thread.cancellableRunNanos = runNanos.get() + MAX_DEFERRED_CANCELLATION_NANOS;
         thread.slotRetentionNanos = MAX_SLOT_RETENTION_NANOS;
+        sharedWorkCount.incrementAndGet();
         try {
             action.run();
         } finally {
+            sharedWorkCount.decrementAndGet();
             thread.cancellableRunNanos = 0;
             thread.slotRetentionNanos = 0;
         }
@@ -323,6 +337,10 @@ public final class QueryTask implements MemoryHolder {
 
     /** Accounts for the time used, gives the slot to a more urgent request if there is one, and checks cancellation. */
     public void yieldSlot() {
+        if (isSuspended && sharedWorkCount.get() == 0) {
+            abandonCallerThread();
+            waitUntil(() -> !isSuspended || sharedWorkCount.get() > 0);
+        }
         yieldSlot(Long.MAX_VALUE);
     }
 

@@ -244,6 +244,26 @@ final class QuerySchedulerTest {
         }
     }
 
+    @Test
+    void suspendedTaskLeavesItsSlotAndContinuesWhereItStopped() {
+        try (QueryScheduler scheduler = new QueryScheduler(1, memory)) {
+            QueryTask task = scheduler.createTask(false);
+            AtomicInteger itemCount = new AtomicInteger();
+            CompletableFuture<Void> result = CompletableFuture.runAsync(
+                    () -> task.runParallel(10, () -> _ -> task.setSuspended(itemCount.incrementAndGet() == 3)),
+                    task::start);
+            while (!task.isWaitingForSignal()) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            CompletableFuture.runAsync(() -> {}, scheduler.createTask(false)::start)
+                    .join();
+            assertThat(itemCount).hasValue(3);
+            task.setSuspended(false);
+            result.join();
+            assertThat(itemCount).hasValue(10);
+        }
+    }
+
     private static QueryTask createScan(QueryScheduler scheduler, long startMicros, Duration expectedCost) {
         QueryTask task =
                 scheduler.createTask(false, new QueryOwner(QueryOwner.SYSTEM.share(), 100, true, startMicros, 0));
