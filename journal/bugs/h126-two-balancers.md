@@ -11,5 +11,7 @@ reaching a majority, then by the lower id. Having nodes answer only their lowest
 
 **Test.** `BalancerTakeoverTest.nodeThatIsCutFromTheBalancerPlansNothing`. **Cost.** Two balancers that both lack a majority move nothing.
 
-**Open again.** The script failed twice on 405108bb, with 40 versions in 20 s, and passed once each on 0.5.0 and c43ea589. The cause is unknown, and no fix was tried.
-[SAVE81's fix](save81-empty-disks-elect-a-stale-log.md) is the only change of replication between them, so it is the suspect. It stays, because SAVE81 lost data.
+**Second cause.** The script failed again on 405108bb, with 40 versions in 20 s, and SAVE81's fix was suspected wrongly. The balancer removed the silent node from the catalog,
+and that node registered again within the same round. Its count of silent rounds survived, so each round removed it again.
+
+**Second fix.** A node that the others' reports name as a balancer is not removed, and a removal resets the count. **Test.** `NodeRemovalTest.nodeThatRegistersAgainIsNotRemovedInEachRound`.

@@ -31,5 +31,4 @@ None of the rejected options was built; they were rejected by these arguments.
 ## What remains
 
 - The horizon stops while a silent source catches up, so history grows for that time. Letting it advance would freeze the snapshot for good if the source keeps a constant lag.
-- A backup does not contain the kept snapshot.
 - A `REPEATABLE READ` transaction waits for all sources, because its later statements are unknown.

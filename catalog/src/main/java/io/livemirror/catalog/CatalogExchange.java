@@ -320,7 +320,7 @@ public final class CatalogExchange implements MessageReceiver {
                     // The node whose history the store lacks stops at its next check.
                     return;
                 }
-                if (processIds.contains(processId)) {
+                if (processIds.contains(processId) || catalogs.isStoreUnverified()) {
                     catalogs.publish(new CatalogService.Observation(received, processIds));
                 } else {
                     synchronized (this) {

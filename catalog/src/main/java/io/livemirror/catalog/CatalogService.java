@@ -35,6 +35,8 @@ public final class CatalogService {
     /** This node's version when it last learned of a process's start, including its own. */
     private volatile long restartVersion;
 
+    private volatile boolean isStoreUnverified;
+
     private volatile @Nullable LivemirrorException historyConflict;
     private volatile @Nullable UnsavedVersion unsavedVersion;
 
@@ -82,6 +84,29 @@ public final class CatalogService {
         restartVersion = catalog.version();
         store.recordOwner(catalog.clusterId());
         writeLocalCopy(localFile, catalog);
+    }
+
+    private CatalogService(ObjectStore objectStore, Path localFile, Catalog known) {
+        environment = CatalogEnvironment.SYSTEM;
+        store = new CatalogStore(objectStore);
+        this.localFile = localFile;
+        observation = new Observation(known, Set.of());
+        restartVersion = known.version();
+        isStoreUnverified = true;
+    }
+
+    /** Starts from {@code known}, the content of {@code localFile}, without a request. The store must fail all until {@link #markStoreVerified}. */
+    public static CatalogService openLocalCopy(ObjectStore objectStore, Path localFile, Catalog known) {
+        return new CatalogService(objectStore, localFile, known);
+    }
+
+    public void markStoreVerified() {
+        isStoreUnverified = false;
+    }
+
+    /** Returns whether only the peers can give this process a newer version, because it has started without the object store. */
+    boolean isStoreUnverified() {
+        return isStoreUnverified;
     }
 
     public CatalogEnvironment getEnvironment() {

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.distribution.fixture.CheckedSource;
 import io.livemirror.distribution.fixture.CheckedSource.Read;
+import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -18,6 +21,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What queries return while one of three sources is silent. */
 class LateSourceTest {
@@ -88,7 +92,8 @@ class LateSourceTest {
     }
 
     @Test
-    void otherSourcesDiscardTheirHistoryAndTheCommonSnapshotSurvivesARestart() throws Exception {
+    void otherSourcesDiscardTheirHistoryAndTheCommonSnapshotSurvivesARestartAndABackup(@TempDir Path backups)
+            throws Exception {
         waitUntil(() -> assertThat(cluster.queryRows(
                         "SELECT DISTINCT (extract(epoch FROM snapshot_timestamp) * 1000000)::bigint FROM system.pins"))
                 .containsExactly(String.valueOf(silentMicros)));
@@ -96,19 +101,34 @@ class LateSourceTest {
                         cluster.queryRows(
                                 "SELECT sum(rewrite_count) > 0 OR max(dead_row_count) < (SELECT min(saved_sequence) * 10 FROM system.sources WHERE name <> 'silent') FROM system.tables WHERE source_name <> 'silent'"))
                 .containsExactly("t"));
-        assertReadsSilentSnapshot();
+        assertReadsSilentSnapshot(cluster);
 
         cluster.getProcesses().kill();
         cluster.startStoppedNodes();
-        waitUntil(this::assertReadsSilentSnapshot);
+        waitUntil(() -> assertReadsSilentSnapshot(cluster));
+
+        Commands.runLivemirror(
+                        "backup", "--server", "127.0.0.1:" + cluster.getNode(1).httpPort(), "--to", backups.toString())
+                .requireSuccess();
+        Path directory = Files.createTempDirectory("livemirror-test");
+        Commands.runLivemirror(
+                        "restore",
+                        "--from",
+                        backups.toString(),
+                        "--to",
+                        directory.resolve("objects").toString())
+                .requireSuccess();
+        try (TestCluster restored = new TestCluster(directory, 1, "1g")) {
+            waitUntil(() -> assertReadsSilentSnapshot(restored));
+        }
 
         sources.getLast().setPaused(false);
         CheckedSource.waitUntilCurrent(cluster, 3, sources);
         waitUntil(() -> assertThat(cluster.queryRows("TABLE system.pins")).isEmpty());
     }
 
-    private void assertReadsSilentSnapshot() throws Exception {
-        try (Connection connection = cluster.connect(2)) {
+    private void assertReadsSilentSnapshot(TestCluster target) throws Exception {
+        try (Connection connection = target.connect(1)) {
             Sql.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
             assertThat(query(connection, "").values())
                     .extracting(Read::timestampMicros)

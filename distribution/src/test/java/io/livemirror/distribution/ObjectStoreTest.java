@@ -107,6 +107,10 @@ class ObjectStoreTest {
         assertThat(reader.list("list/")).hasSize(LISTED_KEY_COUNT).isSorted().startsWith("list/0000");
         assertThat(reader.list("list/100")).hasSize(10);
         assertThat(reader.list("absent/")).isEmpty();
+        for (String key : List.of("tree/1/a", "tree/1/b/c", "tree/10/a", "tree/leaf")) {
+            assertThat(tryCreate(writer, key)).isTrue();
+        }
+        assertThat(reader.listDirectories("tree/")).containsExactly("1", "10");
     }
 
     private static boolean tryCreate(ObjectStore store, String key) {

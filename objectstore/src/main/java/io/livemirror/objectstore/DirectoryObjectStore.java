@@ -204,7 +204,10 @@ public final class DirectoryObjectStore implements ObjectStore {
     public List<IncompleteUpload> listIncompleteUploads() throws IOException {
         checkMounted();
         try (Stream<Path> uploads = Files.list(uploadDirectory)) {
-            return uploads.<IncompleteUpload>map(upload -> () -> Files.deleteIfExists(upload))
+            return uploads.<IncompleteUpload>map(upload -> () -> {
+                        Files.deleteIfExists(upload);
+                        Disk.LOCAL.syncDirectory(uploadDirectory);
+                    })
                     .toList();
         }
     }

@@ -125,6 +125,10 @@ final class ObjectCache {
         object.recordUse(time.get());
     }
 
+    synchronized boolean containsObject(String key) {
+        return objects.containsKey(key);
+    }
+
     synchronized Set<String> listKeys(String prefix) {
         return objects.keySet().stream()
                 .filter(key -> key.startsWith(prefix))

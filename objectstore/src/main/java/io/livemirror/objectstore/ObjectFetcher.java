@@ -7,10 +7,13 @@ import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.CachedObject.Range;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +24,7 @@ final class ObjectFetcher implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ObjectFetcher.class);
     private static final int MAX_PARALLEL_RANGE_COUNT = 4;
     private static final int URGENT_FILL_THREAD_COUNT = 4;
+    private static final int FILL_RETRY_SECONDS = 5;
 
     private final S3Bucket bucket;
     private final ObjectCache cache;
@@ -93,7 +97,15 @@ final class ObjectFetcher implements AutoCloseable {
             try {
                 ioClass.runAction(() -> fillObject(object));
             } catch (IOException e) {
-                LOGGER.debug("{} will be fetched on demand: {}", object.key, e.toString());
+                LOGGER.debug("Cannot fill the copy of {}: {}", object.key, e.toString());
+                if (!(e instanceof NoSuchFileException) && object.isOpen() && !object.file.isDeleted()) {
+                    CompletableFuture.delayedExecutor(FILL_RETRY_SECONDS, TimeUnit.SECONDS)
+                            .execute(() -> {
+                                if (!executor.isShutdown()) {
+                                    submitFill(executor, ioClass, object);
+                                }
+                            });
+                }
             }
         });
     }
@@ -158,7 +170,13 @@ final class ObjectFetcher implements AutoCloseable {
             }
         }
         // The readers that wait for the range do not wait for this.
-        syncRange(object, range);
+        try {
+            syncRange(object, range);
+        } catch (IOException e) {
+            // Linux reports a failed writeback only once, so another range's sync would mark the file complete.
+            cache.removeCopy(object);
+            throw e;
+        }
         object.markFileIfComplete();
         return true;
     }

@@ -32,6 +32,11 @@ public interface ObjectStore extends AutoCloseable {
 
     byte[] get(String key) throws IOException;
 
+    /** Like {@link #get}, for an object that never changes. While the store is unavailable, it returns a local copy if there is one. */
+    default byte[] getImmutable(String key) throws IOException {
+        return get(key);
+    }
+
     /** Reads {@code maxByteCount} bytes from {@code offset}, or fewer at the object's end. It bypasses any cache. */
     default byte[] getRange(String key, long offset, int maxByteCount) throws IOException {
         byte[] content = get(key);
@@ -107,6 +112,15 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Returns the keys that start with {@code prefix}, sorted. */
     List<String> list(String prefix) throws IOException;
+
+    /** Returns the distinct next segments of the keys that start with {@code prefix}, which ends with a slash, and that have further segments. */
+    default List<String> listDirectories(String prefix) throws IOException {
+        return list(prefix).stream()
+                .filter(key -> key.indexOf('/', prefix.length()) >= 0)
+                .map(key -> key.substring(prefix.length(), key.indexOf('/', prefix.length())))
+                .distinct()
+                .toList();
+    }
 
     /** Sorted keys, and whether further ones follow them. */
     record KeyPage(List<String> keys, boolean isTruncated) {}

@@ -60,6 +60,7 @@ final class S3Bucket implements AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 4;
     private static final int MAX_CONNECTION_COUNT = 64;
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration THROTTLING_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
     private static final int BAD_REQUEST = 400;
     private static final int CONFLICT = 409;
@@ -75,12 +76,19 @@ final class S3Bucket implements AutoCloseable {
     private final Duration socketTimeout;
     private final StallWatchdog watchdog = new StallWatchdog(STALL_TIMEOUT, this::sendProbe);
     private volatile boolean requiresContentMd5;
+    volatile boolean isSuspended;
 
     S3Bucket(S3Settings settings) {
         this(settings, SOCKET_TIMEOUT);
     }
 
     S3Bucket(S3Settings settings, Duration socketTimeout) {
+        if (settings.bucket().endsWith("--x-s3")) {
+            throw new LivemirrorException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "%s is a directory bucket, which cannot list keys in order; use a general purpose bucket"
+                            .formatted(settings));
+        }
         this.socketTimeout = socketTimeout;
         this.settings = settings;
         keyPrefix = settings.prefix().isEmpty() || settings.prefix().endsWith("/")
@@ -229,7 +237,7 @@ final class S3Bucket implements AutoCloseable {
     byte[] getRange(String key, long offset, int maxByteCount) throws IOException {
         String range = "bytes=%d-%d".formatted(offset, offset + maxByteCount - 1);
         try {
-            return callRead(
+            return callDataRead(
                             key,
                             maxByteCount,
                             () -> client.getObjectAsBytes(request -> request.bucket(settings.bucket())
@@ -263,7 +271,7 @@ final class S3Bucket implements AutoCloseable {
 
     /** A negative {@code start} stands for the object's end. */
     private long copyBytes(String key, String range, long start, long byteCount, DiskFile target) throws IOException {
-        return callRead(
+        return callDataRead(
                 key,
                 byteCount,
                 () -> client.getObject(
@@ -303,7 +311,7 @@ final class S3Bucket implements AutoCloseable {
     }
 
     long getSize(String key) throws IOException {
-        return callRead(
+        return callDataRead(
                         key,
                         0,
                         () -> client.headObject(
@@ -322,6 +330,23 @@ final class S3Bucket implements AutoCloseable {
                         .stream()
                         .map(object -> object.key().substring(keyPrefix.length()))
                         .sorted()
+                        .toList());
+    }
+
+    List<String> listDirectories(String prefix) throws IOException {
+        return callRead(
+                prefix,
+                0,
+                () -> client
+                        .listObjectsV2Paginator(request -> request.bucket(settings.bucket())
+                                .prefix(keyPrefix + prefix)
+                                .delimiter("/"))
+                        .commonPrefixes()
+                        .stream()
+                        .map(common -> common.prefix()
+                                .substring(
+                                        keyPrefix.length() + prefix.length(),
+                                        common.prefix().length() - 1))
                         .toList());
     }
 
@@ -391,10 +416,14 @@ final class S3Bucket implements AutoCloseable {
     }
 
     void delete(String key) throws IOException {
-        call(
-                key,
-                () -> client.deleteObject(
-                        request -> request.bucket(settings.bucket()).key(keyPrefix + key)));
+        try {
+            call(
+                    key,
+                    () -> client.deleteObject(
+                            request -> request.bucket(settings.bucket()).key(keyPrefix + key)));
+        } catch (NoSuchFileException _) {
+            // Google Cloud Storage reports an absent key, unlike S3.
+        }
     }
 
     @Override
@@ -431,7 +460,34 @@ final class S3Bucket implements AutoCloseable {
         }
     }
 
+    static boolean isPermanentFailure(IOException failure) {
+        return !(failure.getCause() instanceof SdkException cause)
+                || (cause instanceof S3Exception refusal
+                        && !refusal.isThrottlingException()
+                        && refusal.statusCode() < HttpURLConnection.HTTP_INTERNAL_ERROR);
+    }
+
+    /** A scan makes thousands of requests, of which some would exhaust the SDK's attempts whenever the store throttles. */
+    private <T> T callDataRead(String key, long byteCount, Supplier<T> request) throws IOException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return callRead(key, byteCount, request);
+            } catch (IOException e) {
+                if (!(e.getCause() instanceof S3Exception refusal)
+                        || !refusal.isThrottlingException()
+                        || System.nanoTime() - startNanos > THROTTLING_TIMEOUT.toNanos()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     private <T> T call(String key, Supplier<T> request) throws IOException {
+        if (isSuspended) {
+            throw new IOException(
+                    "%s has not answered since this node started, so it cannot request %s".formatted(settings, key));
+        }
         try {
             T response = request.get();
             watchdog.recordResponse();

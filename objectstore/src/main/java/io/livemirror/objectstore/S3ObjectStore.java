@@ -6,7 +6,10 @@ import io.livemirror.core.io.IoScheduler;
 import io.livemirror.core.io.ReadableFile;
 import io.livemirror.objectstore.ObjectStore.Caching;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -63,6 +66,33 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
+    public byte[] getImmutable(String key) throws IOException {
+        try {
+            return bucket.get(key);
+        } catch (IOException e) {
+            if (e instanceof NoSuchFileException || !cache.containsObject(key)) {
+                throw e;
+            }
+            try (ReadableFile file = open(key, Caching.BACKGROUND);
+                    Arena arena = Arena.ofShared()) {
+                MemorySegment content = arena.allocate(file.getByteSize());
+                file.readBytes(0, content);
+                return content.toArray(ValueLayout.JAVA_BYTE);
+            }
+        }
+    }
+
+    /** While it is suspended, every request fails at once, and only the cache can be read. */
+    public void setSuspended(boolean isSuspended) {
+        bucket.isSuspended = isSuspended;
+    }
+
+    /** Returns whether {@code failure} is the server's refusal of a request that it would refuse again, as for wrong credentials. */
+    public static boolean isPermanentFailure(IOException failure) {
+        return S3Bucket.isPermanentFailure(failure);
+    }
+
+    @Override
     public byte[] getRange(String key, long offset, int maxByteCount) throws IOException {
         return bucket.getRange(key, offset, maxByteCount);
     }
@@ -94,7 +124,13 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public void discardDeletedCopies(String prefix) throws IOException {
         Set<String> keys = cache.listKeys(prefix);
-        bucket.list(prefix).forEach(keys::remove);
+        // A node has copies of only a few sources' objects.
+        for (String directory : keys.stream()
+                .map(key -> key.substring(0, Math.max(prefix.length(), key.indexOf('/', prefix.length()) + 1)))
+                .distinct()
+                .toList()) {
+            bucket.list(directory).forEach(keys::remove);
+        }
         for (String key : keys) {
             cache.removeObject(key);
         }
@@ -113,6 +149,11 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public List<String> list(String prefix) throws IOException {
         return bucket.list(prefix);
+    }
+
+    @Override
+    public List<String> listDirectories(String prefix) throws IOException {
+        return bucket.listDirectories(prefix);
     }
 
     @Override

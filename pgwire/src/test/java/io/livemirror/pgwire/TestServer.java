@@ -94,7 +94,11 @@ final class TestServer implements AutoCloseable {
         connectors = addService(ConnectorHost.start(
                 1,
                 new ConnectorServices(catalogService, host, queries, objectStore, cipher, directory.resolve("spool"))));
-        NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
+        NodeResources resources = new NodeResources(
+                host,
+                host::getSourceStatuses,
+                storage::getMemoryUsage,
+                () -> new NodeResources.Usage(host.isFailing(), 0, 0, 0));
         TableFileStore tableFiles = addService(new TableFileStore(1, objectStore, storage.getBufferPool()));
         peerCalls = new PeerCalls(transport);
         fileCollector = addService(new TableFileCollector(tableFiles, catalogService, peerCalls));

@@ -55,6 +55,9 @@ public interface ObjectInventory {
     /** Replaces a corrupt or missing object with this node's copy, if that is valid. Returns whether the stored object is now valid. */
     boolean repairObject(ObjectName name) throws IOException;
 
+    /** Like {@link io.livemirror.storage.StorageEngine#describeCheckpoint}, with the objects of the earlier checkpoints that have the snapshots at {@code timestamps}. */
+    CheckpointContents describeCheckpoint(String checkpointName, long[] timestamps) throws IOException;
+
     /**
      * Returns the newest checkpoint that has its own log position, from which replay can continue, or null.
      *

@@ -87,7 +87,8 @@ public final class NodeReporter {
                 environment.resources().stores().getStores().size(),
                 environment.catalogService().getCatalog().version(),
                 environment.gateway().measureGroupLoads(),
-                ProcessPauses.findLongestPauseMicros(RECENT_PAUSE_AGE_MICROS));
+                ProcessPauses.findLongestPauseMicros(RECENT_PAUSE_AGE_MICROS),
+                environment.resources().usage().get());
     }
 
     public static @Nullable Long readAnonymousMemoryBytes() {

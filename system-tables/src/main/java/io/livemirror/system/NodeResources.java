@@ -12,4 +12,10 @@ import java.util.function.Supplier;
  * @param sourceStatuses covers every source of the cluster; the other components cover this node
  */
 public record NodeResources(
-        ServingStores stores, Supplier<List<SourceStatus>> sourceStatuses, Supplier<MemoryUsage> storageMemory) {}
+        ServingStores stores,
+        Supplier<List<SourceStatus>> sourceStatuses,
+        Supplier<MemoryUsage> storageMemory,
+        Supplier<Usage> usage) {
+    /** The state of a node's disk, and its memory outside the storage budget. It is {@code failing} while it cannot save. */
+    public record Usage(boolean failing, long diskFreeBytes, long bufferPoolBytes, long queryMemoryBytes) {}
+}

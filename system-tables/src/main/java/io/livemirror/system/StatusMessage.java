@@ -63,7 +63,7 @@ record StatusMessage(
 
     /**
      * A node's process. {@code anonymousMemoryBytes} is null where the operating system does not report it, {@code loadsByGroupId} from
-     * release 0.4.0, and {@code recentPauseMicros} from 0.5.0.
+     * release 0.4.0, {@code recentPauseMicros} from 0.5.0, and {@code usage} from 0.6.0.
      */
     record NodeHealth(
             long uptimeMillis,
@@ -76,5 +76,6 @@ record StatusMessage(
             int servingSourceCount,
             long catalogVersion,
             @Nullable Map<Integer, GroupLoad> loadsByGroupId,
-            @Nullable Long recentPauseMicros) {}
+            @Nullable Long recentPauseMicros,
+            NodeResources.@Nullable Usage usage) {}
 }

@@ -108,17 +108,18 @@ public final class SystemTables {
                 .toList();
     }
 
+    private static String describeState(NodeDefinition node, NodeResources.@Nullable Usage usage) {
+        if (node.gatewayOnly()) {
+            return node.scanWorker() ? "scan worker" : "gateway";
+        }
+        return usage != null && usage.failing() ? "failing" : node.draining() ? "draining" : "up";
+    }
+
     private static VirtualRow describeNode(NodeDefinition node, @Nullable Report report) {
         NodeHealth health = report == null ? null : report.health();
         VirtualRow row = new VirtualRow()
                 .setValue("node_id", node.id())
-                .setValue(
-                        "state",
-                        health == null
-                                ? "down"
-                                : node.scanWorker()
-                                        ? "scan worker"
-                                        : node.gatewayOnly() ? "gateway" : node.draining() ? "draining" : "up")
+                .setValue("state", health == null ? "down" : describeState(node, health.usage()))
                 .setValue("host", node.host())
                 .setValue("sql_port", node.sqlPort())
                 .setValue("ingest_port", node.ingestPort())
@@ -126,6 +127,12 @@ public final class SystemTables {
                 .setValue("zone", node.zone());
         if (health == null) {
             return row;
+        }
+        NodeResources.Usage usage = health.usage();
+        if (usage != null) {
+            row.setValue("disk_free_bytes", usage.diskFreeBytes())
+                    .setValue("buffer_pool_bytes", usage.bufferPoolBytes())
+                    .setValue("query_memory_bytes", usage.queryMemoryBytes());
         }
         return row.setValue("uptime_ms", health.uptimeMillis())
                 .setValue("cpu_seconds", health.cpuNanos() / 1e9)

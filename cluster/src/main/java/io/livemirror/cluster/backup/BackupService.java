@@ -120,7 +120,16 @@ public final class BackupService implements AutoCloseable {
                 backupId,
                 _ -> new Backup(
                         catalogs.refresh().snapshots(),
-                        new CutSelection(backupId, catalogs.refresh(), storage::describeCheckpoint, holds),
+                        new CutSelection(
+                                backupId,
+                                catalogs.refresh(),
+                                (sourceId, name) -> storage.getInventory(sourceId)
+                                        .describeCheckpoint(
+                                                name,
+                                                catalogs.getCatalog()
+                                                        .streamHeldSnapshots()
+                                                        .toArray()),
+                                holds),
                         tableFiles.openLease()));
         Backup backup = renewBackup(backupId);
         if (System.nanoTime() - backup.startNanos > VALID_SNAPSHOT_TIMEOUT.toNanos()) {

@@ -125,6 +125,11 @@ public final class NodeRegistration implements AutoCloseable {
         return takeover.findWaitReason();
     }
 
+    /** Returns false, before {@link #registerNode}, for a disk that is new, a copy, or has been declared lost. */
+    public boolean hasRegisteredDisk() {
+        return identity.hasRegisteredDisk(catalogs.getCatalog());
+    }
+
     /** Adds the node to the catalog, once there is no reason to wait. {@code fatalErrorHandler} must stop the process. */
     public void registerNode(Consumer<Throwable> fatalErrorHandler) throws IOException {
         claimNodeId();

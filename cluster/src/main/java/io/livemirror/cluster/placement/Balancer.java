@@ -161,6 +161,8 @@ public final class Balancer implements MessageReceiver {
                     && !node.wasDrainedByOperator()
                     && localReport.leaseHolderIds().contains(nodeId);
         });
+        // A node that asks the others for reports runs, and is only cut off from this one.
+        reports.values().forEach(report -> report.balancerIds().forEach(removableNodeIds::remove));
         // A node that is cut off would otherwise remove all the others. It moves only sources whose quorum it reaches.
         if (!reachesMajority(catalog, reports.keySet())) {
             removableNodeIds.retainAll(catalog.nodes().values().stream()
@@ -244,6 +246,7 @@ public final class Balancer implements MessageReceiver {
                 unusedNodeIds.forEach(
                         nodeId -> LOGGER.info("Removing node {}, which is silent and holds no replica", nodeId));
                 unusedNodeIds.forEach(editor::removeNode);
+                monitor.forgetNodes(unusedNodeIds);
                 editor.raiseFeatureLevel();
             }
         });

@@ -13,25 +13,36 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells the balancer.
  *
  * @param leaseHolderIds the gateways with durable leases. Every node knows them, so they are not sent.
  * @param balancerIds the other nodes that have lately asked this one for a report.
+ * @param capacity is null for a healthy node with room for more replicas, and below feature level 5
  */
 public record LoadReport(
         List<SourceLoad> sources,
         List<ReplicaStatus> replicas,
         @JsonIgnore Set<Integer> leaseHolderIds,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> balancerIds) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> balancerIds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Capacity capacity) {
+    /** Why a node should get no further replica. */
+    public enum Capacity {
+        /** Its disk or its memory is nearly used up. */
+        FULL,
+        /** It cannot save, so it also loses the replicas that it has. */
+        FAILING
+    }
+
     public LoadReport {
         leaseHolderIds = Objects.requireNonNullElse(leaseHolderIds, Set.of());
         balancerIds = Objects.requireNonNullElse(balancerIds, List.of());
     }
 
     public LoadReport(List<SourceLoad> sources, List<ReplicaStatus> replicas) {
-        this(sources, replicas, Set.of(), List.of());
+        this(sources, replicas, Set.of(), List.of(), null);
     }
 
     /** A source that the node serves. The balancer derives its rate from the growth of {@code savedSequence}. */
@@ -41,6 +52,11 @@ public record LoadReport(
 
     /** Describes the replicas of {@code node}, on its log thread. */
     public static LoadReport collect(SourceNode node) {
+        return collect(node, false);
+    }
+
+    /** {@code isFull} says that the node's disk or memory has no room for another replica. */
+    public static LoadReport collect(SourceNode node, boolean isFull) {
         List<SourceLoad> sources = new ArrayList<>();
         for (SourceStatus status :
                 node.getWatermarks().getLocalStatuses(node.getLog().getNodeId())) {
@@ -49,11 +65,17 @@ public record LoadReport(
                 sources.add(new SourceLoad(status.sourceId(), status.savedSequence(), store.getFileBytes()));
             }
         }
-        return new LoadReport(sources, node.getReplicaStatuses(), node.getPins().listDurableGatewayIds(), List.of());
+        Capacity capacity = node.isFailing() ? Capacity.FAILING : isFull ? Capacity.FULL : null;
+        return new LoadReport(
+                sources,
+                node.getReplicaStatuses(),
+                node.getPins().listDurableGatewayIds(),
+                List.of(),
+                node.getCatalog().features().hasLevel5() ? capacity : null);
     }
 
     LoadReport withBalancerIds(List<Integer> newBalancerIds) {
-        return new LoadReport(sources, replicas, leaseHolderIds, newBalancerIds);
+        return new LoadReport(sources, replicas, leaseHolderIds, newBalancerIds, capacity);
     }
 
     ByteBuffer encode() throws IOException {

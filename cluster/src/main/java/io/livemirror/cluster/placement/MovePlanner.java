@@ -131,7 +131,10 @@ final class MovePlanner {
 
     private boolean isInService(int nodeId) {
         NodeDefinition node = catalog.nodes().get(nodeId);
-        return node != null && !node.draining() && !nodes.lostNodeIds().contains(nodeId);
+        return node != null
+                && !node.draining()
+                && !nodes.lostNodeIds().contains(nodeId)
+                && !nodes.failingNodeIds().contains(nodeId);
     }
 
     private Optional<Placement> returnReplica(SourceDefinition source, Role role) {
@@ -163,9 +166,10 @@ final class MovePlanner {
 
     private Optional<Placement> addMissingReplica(SourceDefinition source, Role role) {
         List<Integer> holderIds = role.getNodeIds(source.placement()).stream()
-                .filter(eligibleNodeIds::contains)
+                .filter(nodeId -> eligibleNodeIds.contains(nodeId) && !(role == Role.LOG && needsOtherVoter(nodeId)))
                 .toList();
-        if (holderIds.size() >= loads.getTargetCount(role)) {
+        boolean isUnserved = role == Role.SERVING && holderIds.stream().allMatch(this::needsOtherVoter);
+        if (holderIds.size() >= loads.getTargetCount(role) && !isUnserved) {
             return Optional.empty();
         }
         // A member that has the log can serve without a change of voters, which is not worth making for a restart.
@@ -174,11 +178,17 @@ final class MovePlanner {
                 .toList();
         boolean promotesMember = !memberIds.isEmpty()
                 && role.getNodeIds(source.placement()).stream()
-                        .anyMatch(nodeId -> isInService(nodeId) && !eligibleNodeIds.contains(nodeId));
+                        .anyMatch(nodeId -> isInService(nodeId) && (isUnserved || !eligibleNodeIds.contains(nodeId)));
         return listCandidates(source.placement(), role)
                 .filter(nodeId -> !promotesMember || memberIds.contains(nodeId))
-                .min(loads.compareSuitability(role, holderIds))
+                .min(Comparator.<Integer, Boolean>comparing(nodes.fullNodeIds()::contains)
+                        .thenComparing(loads.compareSuitability(role, holderIds)))
                 .map(nodeId -> addReplica(source, role, nodeId));
+    }
+
+    /** A vote is cheap to replace. A serving replica is not, so it waits for its node while the source has another. */
+    private boolean needsOtherVoter(int nodeId) {
+        return nodes.silentNodeIds().contains(nodeId) && catalog.features().hasLevel5();
     }
 
     private Optional<Placement> removeSurplusReplica(SourceDefinition source, Role role) {
@@ -224,6 +234,7 @@ final class MovePlanner {
                     .filter(nodeId -> !nodeId.equals(leavingId))
                     .toList();
             return listCandidates(source.placement(), role)
+                    .filter(nodeId -> !nodes.fullNodeIds().contains(nodeId))
                     .min(loads.compareSuitability(role, remainingIds))
                     .filter(arrivingId -> isImprovement(role, leavingId, arrivingId, remainingIds, weight))
                     .map(arrivingId -> {

@@ -2,6 +2,7 @@ package io.livemirror.cluster.placement;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.NodeDefinition;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeMonitor {
     static final int RUNNING_ROUND_COUNT = 2;
     static final int OVERDUE_ROUND_COUNT = 900;
+    static final int SILENT_ROUND_COUNT = 3;
     static final int LOST_ROUND_COUNT = 120;
     /** The operator has already given up a node that is draining or has left the catalog. */
     static final int ABANDONED_ROUND_COUNT = 3;
@@ -60,13 +62,28 @@ final class NodeMonitor {
         return new NodeStates(
                 selectNodes(counts -> counts.reporting() >= RUNNING_ROUND_COUNT),
                 selectNodes(counts -> counts.prepared() >= OVERDUE_ROUND_COUNT),
+                selectNodes(counts -> counts.silent() >= SILENT_ROUND_COUNT),
+                selectCapacity(reports, LoadReport.Capacity.FAILING),
+                selectCapacity(reports, LoadReport.Capacity.FULL),
                 lostNodeIds,
                 expiredNodeIds);
+    }
+
+    /** A node that is only cut off registers again at once. With its former silence, each round would remove it again. */
+    void forgetNodes(Collection<Integer> removedNodeIds) {
+        roundCounts.keySet().removeAll(removedNodeIds);
     }
 
     /** Forgets all rounds, because another node is the balancer and the counts would have a gap. */
     void clearRounds() {
         roundCounts.clear();
+    }
+
+    private static Set<Integer> selectCapacity(Map<Integer, LoadReport> reports, LoadReport.Capacity capacity) {
+        return reports.entrySet().stream()
+                .filter(entry -> entry.getValue().capacity() == capacity)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     private Set<Integer> selectNodes(Predicate<RoundCounts> condition) {

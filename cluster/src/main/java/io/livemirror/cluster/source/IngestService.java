@@ -8,4 +8,9 @@ public interface IngestService {
      * half a second for that to change.
      */
     IngestStream openStream(int sourceId, IngestListener listener);
+
+    /** Returns the position of the last batch that this node knows to be saved, or {@link SenderPosition#NONE}. It can block briefly. */
+    default SenderPosition getSavedPosition(int sourceId) {
+        return SenderPosition.NONE;
+    }
 }

@@ -260,7 +260,11 @@ class MovePlannerTest {
                                 coldNodeIds)));
         healths.keySet().removeAll(quorumlessSourceIds);
         return new MovePlanner(
-                        catalog, new NodeStates(settledNodeIds, Set.of(), lostNodeIds, lostNodeIds), healths, weights)
+                        catalog,
+                        new NodeStates(
+                                settledNodeIds, Set.of(), lostNodeIds, Set.of(), Set.of(), lostNodeIds, lostNodeIds),
+                        healths,
+                        weights)
                 .planRound();
     }
 

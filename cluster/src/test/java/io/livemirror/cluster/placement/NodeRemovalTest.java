@@ -11,6 +11,7 @@ import io.livemirror.protocol.transport.Transport;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,36 @@ class NodeRemovalTest {
         assertThat(catalog.features().hasLevel5()).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void nodeThatRegistersAgainIsNotRemovedInEachRound(boolean isHeardByPeers, int expectedRemovalCount)
+            throws IOException {
+        CatalogService catalogs = new CatalogService(new MemoryObjectStore());
+        NodeDefinition cutOff = new NodeDefinition(4, "localhost", 0, 0, 0, 0, "", true);
+        catalogs.update(editor -> IntStream.rangeClosed(1, 3)
+                .forEach(nodeId -> editor.putNode(new NodeDefinition(nodeId, "localhost", 0, 0, 0, 0, "", false))));
+        Balancer balancer = createBalancer(catalogs);
+        LoadReport report = EMPTY_REPORT.withBalancerIds(isHeardByPeers ? List.of(1, 4) : List.of(1));
+        int removalCount = 0;
+        for (int round = 0; round < NodeMonitor.LOST_ROUND_COUNT + 20; round++) {
+            catalogs.update(editor -> editor.putNode(cutOff));
+            balancer.onMessage(2, report.encode());
+            balancer.onMessage(3, report.encode());
+            balancer.scheduleRound();
+            removalCount += catalogs.getCatalog().nodes().containsKey(4) ? 0 : 1;
+        }
+
+        assertThat(removalCount).isEqualTo(expectedRemovalCount);
+    }
+
+    private static Balancer createBalancer(CatalogService catalogs) {
+        Transport silentTransport = (Transport) Proxy.newProxyInstance(
+                Transport.class.getClassLoader(),
+                new Class<?>[] {Transport.class},
+                (_, method, _) -> method.getName().equals("getLocalNodeId") ? 1 : null);
+        return new Balancer(catalogs, silentTransport, () -> EMPTY_REPORT, Runnable::run);
+    }
+
     private static Catalog runBalancer(boolean isDraining, boolean isGatewayOnly, boolean hasSource)
             throws IOException {
         CatalogService catalogs = new CatalogService(new MemoryObjectStore());
@@ -53,11 +84,7 @@ class NodeRemovalTest {
                 editor.registerFeatures(nodeId - 3, FeatureRange.SUPPORTED);
             }
         });
-        Transport silentTransport = (Transport) Proxy.newProxyInstance(
-                Transport.class.getClassLoader(),
-                new Class<?>[] {Transport.class},
-                (_, method, _) -> method.getName().equals("getLocalNodeId") ? 1 : null);
-        Balancer balancer = new Balancer(catalogs, silentTransport, () -> EMPTY_REPORT, Runnable::run);
+        Balancer balancer = createBalancer(catalogs);
         for (int round = 0; round < NodeMonitor.LOST_ROUND_COUNT; round++) {
             balancer.onMessage(2, EMPTY_REPORT.encode());
             balancer.onMessage(3, EMPTY_REPORT.encode());

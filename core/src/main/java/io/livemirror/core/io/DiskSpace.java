@@ -88,6 +88,11 @@ public final class DiskSpace {
         return getAvailableBytes(Use.CHANGES) > WRITTEN_BYTES_PER_LOG_BYTE * logBytes;
     }
 
+    /** Returns whether the disk has twice the reserve at which its first users stop. */
+    public boolean hasRoomForReplica() {
+        return getAvailableBytes(Use.TEMPORARY_FILES) > Use.TEMPORARY_FILES.unitCount * reserveUnitBytes;
+    }
+
     /** Throws unless storage may write {@code byteCount} more bytes. */
     public void checkRoomForFile(long byteCount) throws IOException {
         checkRoomForFile(byteCount, Use.STORAGE);

@@ -18,7 +18,15 @@ final class RequiredFeatures {
     private static final Map<String, Integer> LEVELS_BY_SETTING = Map.of("max_late_sources", 5);
 
     /** The built-in relations and their columns that releases have added since level 4, by qualified name. */
-    private static final Map<String, Integer> LEVELS_BY_BUILT_IN_NAME = Map.of("system.query_tasks", 5);
+    private static final Map<String, Integer> LEVELS_BY_BUILT_IN_NAME = Map.of(
+            "system.query_tasks",
+            5,
+            "system.nodes.disk_free_bytes",
+            5,
+            "system.nodes.buffer_pool_bytes",
+            5,
+            "system.nodes.query_memory_bytes",
+            5);
 
     private RequiredFeatures() {}
 

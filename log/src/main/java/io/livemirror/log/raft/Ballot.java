@@ -8,7 +8,7 @@ import java.util.Set;
  * The votes of one election round.
  *
  * <p>A restarted member cannot know whether its disk is old, so a majority counts only if all its members are
- * confirmed. Otherwise every voter must agree: any committed entry is on two of them, so one old disk cannot hide it.
+ * {@linkplain GroupLog#isIntact intact}. Otherwise every voter must agree: any committed entry is on a majority, so a minority of old disks cannot hide it.
  */
 final class Ballot {
     final long electionId;

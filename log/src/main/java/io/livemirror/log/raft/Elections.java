@@ -109,7 +109,7 @@ final class Elections {
         round.addVote(
                 node.getNodeId(),
                 log.isCoveredBy(log.getLastTerm(), log.getLastIndex()),
-                group.isConfirmed(),
+                log.isIntact(),
                 log.isBlank());
         round.tails.setUnconfirmedIndex(node.getNodeId(), log.getUnconfirmedIndex());
         if (!preVote) {
@@ -171,7 +171,7 @@ final class Elections {
                 request.electionId(),
                 granted,
                 isUnsynced,
-                group.isConfirmed(),
+                log.isIntact(),
                 blank,
                 !hasLiveLeader() && !log.getVoterIds().contains(node.getNodeId()),
                 granted && !request.preVote() ? missingEntries : List.of(),

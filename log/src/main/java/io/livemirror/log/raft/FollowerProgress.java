@@ -45,6 +45,9 @@ final class FollowerProgress {
     /** For how many of those it has also been serving. */
     int servingTickCount;
 
+    /** For how many heartbeat intervals it has not been responsive. */
+    int absentTickCount;
+
     FollowerProgress(int nodeId, EntryReader reader, long lastIndex, long nowNanos) {
         this.nodeId = nodeId;
         this.reader = reader;

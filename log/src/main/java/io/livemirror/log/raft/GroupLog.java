@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class GroupLog {
     static final long NO_DIVERGENCE = -1;
 
+    /** As {@link #unconfirmedIndex}, it says that the log is not {@linkplain #isIntact intact} after any restart before a confirmation. */
+    private static final long DISTRUSTED_INDEX = 0;
+
     private final int groupId;
     private final DigestFormat digestFormat;
     private final WriteAheadLog wal;
@@ -34,6 +37,7 @@ public final class GroupLog {
     private boolean blank = true;
 
     private boolean confirmed;
+    private boolean isIntact;
 
     /** The first entry with a digest that this member has appended since it was last confirmed. */
     private long unconfirmedIndex = Long.MAX_VALUE;
@@ -97,6 +101,10 @@ public final class GroupLog {
         evictedIndex = durableIndex;
         voterIds = snapshot.voterIds();
         refreshMembership();
+        if (recovered != null && wal.isIncomplete()) {
+            distrustLog();
+        }
+        isIntact = node.getOptions().diskNeverRollsBack() && !blank && unconfirmedIndex != DISTRUSTED_INDEX;
     }
 
     public Snapshot getSnapshot() {
@@ -186,6 +194,22 @@ public final class GroupLog {
         return confirmed;
     }
 
+    /**
+     * Returns whether this member has all that it has ever promised: it is confirmed, or its disk never rolls back and nothing
+     * has been lost or revoked since an earlier process was. Its vote then counts toward a majority.
+     */
+    public boolean isIntact() {
+        return confirmed || isIntact;
+    }
+
+    /** Ends the confirmation, also for later processes. */
+    void distrustLog() {
+        confirmed = false;
+        isIntact = false;
+        unconfirmedIndex = DISTRUSTED_INDEX;
+        promiseRecordNumber = saveState(false);
+    }
+
     void setConfirmed(boolean isConfirmed) {
         confirmed = isConfirmed;
         // A member of a new group is confirmed in term 0, and saves its state as it enters the first term.
@@ -202,7 +226,7 @@ public final class GroupLog {
      * entries from there on are therefore no evidence of what was committed.
      */
     long getUnconfirmedIndex() {
-        return confirmed ? Long.MAX_VALUE : Math.min(unconfirmedIndex, getLastIndex() + 1);
+        return isIntact() ? Long.MAX_VALUE : Math.min(unconfirmedIndex, getLastIndex() + 1);
     }
 
     /** Returns whether the term, a confirmation and any installed snapshot are durable. No message may promise them before. */
@@ -302,13 +326,14 @@ public final class GroupLog {
     /** Enters {@code newTerm}. {@code startsHistory} records that this member votes for an empty log in it, or leads a new epoch. */
     void setTerm(long newTerm, boolean startsHistory) {
         term = newTerm;
+        unconfirmedIndex = blank && startsHistory ? DISTRUSTED_INDEX : unconfirmedIndex;
         blank &= !startsHistory;
         promiseRecordNumber = saveState(false);
     }
 
     void append(LogEntry entry) {
         long digest = computeDigest(getLastTerm(), getDigest(getLastIndex()), entry);
-        if (!confirmed && digest != 0 && getLastIndex() + 1 < unconfirmedIndex) {
+        if (!isIntact() && digest != 0 && getLastIndex() + 1 < unconfirmedIndex) {
             unconfirmedIndex = getLastIndex() + 1;
             saveState(false);
         }

@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Replicates and commits entries during one term in which this member leads. */
 final class Leadership {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
+
     private final RaftGroup group;
     private final ReplicatedLog node;
     private final GroupLog log;
@@ -19,6 +23,7 @@ final class Leadership {
     private final long firstIndex;
     private final List<LongConsumer> barrierRequests = new ArrayList<>();
     private boolean hasPendingMembershipChange;
+    private boolean hasUnloggedChange;
     private long lastSequence;
     private long previousTickCommitIndex;
 
@@ -54,6 +59,7 @@ final class Leadership {
             if (old != null) {
                 follower.currentTickCount = old.currentTickCount;
                 follower.servingTickCount = old.servingTickCount;
+                follower.absentTickCount = old.absentTickCount;
             }
         }
     }
@@ -266,6 +272,8 @@ final class Leadership {
             follower.servingTickCount = follower.hasFlag(MemberFlags.SERVING)
                     ? Math.min(follower.servingTickCount + 1, follower.currentTickCount)
                     : 0;
+            follower.absentTickCount =
+                    follower.responsive ? 0 : Math.min(follower.absentTickCount + 1, Short.MAX_VALUE);
             follower.lagging = follower.matchIndex < previousTickCommitIndex;
             if (follower.lagging) {
                 node.getCatchUpWindows().addLaggingMember(follower.nodeId);
@@ -287,9 +295,17 @@ final class Leadership {
         if (!isMembershipCommitted()) {
             return;
         }
+        if (hasUnloggedChange) {
+            hasUnloggedChange = false;
+            LOGGER.info(
+                    "sourceId={} has voterIds={}",
+                    group.getGroupId(),
+                    log.getVoterIds().stream().sorted().toList());
+        }
         List<Integer> voterIds = transfer.isInProgress() ? null : controller.chooseNextVoters();
         hasPendingMembershipChange = voterIds != null && !group.isDelegationCommitted();
         if (voterIds != null && !hasPendingMembershipChange) {
+            hasUnloggedChange = true;
             appendMembership(voterIds);
         }
     }
@@ -374,6 +390,8 @@ final class Leadership {
      * another member that was still in this term after the restart. If a writer can have given the members different entries,
      * that member must also have this leader's or abstain, or it could have committed others with the follower's earlier process.
      * Two blank members are no witnesses for each other, because they may have saved entries under a later leader.
+     *
+     * <p>An intact follower is its own witness. Five voters tolerate a second old disk, which can be that of any witness that is not intact.
      */
     private boolean canConfirm(FollowerProgress follower) {
         if (follower.incarnation == 0
@@ -384,7 +402,9 @@ final class Leadership {
         long witnessIndex = log.getDigest(follower.confirmationIndex) == 0 ? 0 : follower.confirmationIndex;
         // A fourth voter would still count the copy of a member that abstains.
         boolean acceptsAbstention = log.getVoterIds().size() == 3;
-        int witnessCount = 1;
+        boolean isIntact = follower.hasFlag(MemberFlags.INTACT);
+        int witnessCount = isIntact && isVoter(follower) ? 2 : 1;
+        int otherOldDiskCount = (log.getVoterIds().size() - 1) / 2 - 1;
         for (FollowerProgress other : followers) {
             if (other.nodeId != follower.nodeId
                     && isVoter(other)
@@ -392,7 +412,12 @@ final class Leadership {
                     && other.acknowledgedSequence >= follower.confirmationSequence
                     && Math.max(computeVerifiedIndex(other), acceptsAbstention ? other.abstentionIndex : 0)
                             >= witnessIndex) {
-                witnessCount++;
+                boolean mayBeOld = !other.responsive || !other.hasFlag(MemberFlags.CONFIRMED | MemberFlags.INTACT);
+                if (mayBeOld && otherOldDiskCount > 0) {
+                    otherOldDiskCount--;
+                } else {
+                    witnessCount++;
+                }
             }
         }
         return witnessCount > log.getVoterIds().size() - computeMajority();

@@ -54,6 +54,9 @@ final class MemberFlags {
     /** It has not been confirmed since its log was empty. Release 0.5.0 neither sets nor reads this. */
     static final int BLANK = 1 << 21;
 
+    /** See {@link GroupLog#isIntact}. Release 0.6.0 neither sets nor reads this. */
+    static final int INTACT = 1 << 28;
+
     private MemberFlags() {}
 
     static boolean contains(int flags, int flag) {

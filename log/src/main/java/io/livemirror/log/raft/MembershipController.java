@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, on a leader, the next change of voters toward the target. */
 final class MembershipController {
+    /** A member that responds again regains its vote, so a short timeout costs only two changes of voters. */
+    private static final int MAX_ABSENT_TICK_COUNT = 10;
+
     private final RaftGroup group;
     private final List<FollowerProgress> followers;
 
@@ -20,6 +23,18 @@ final class MembershipController {
     List<Integer> chooseNextVoters() {
         List<Integer> voterIds = new ArrayList<>(group.getLog().getVoterIds());
         List<Integer> memberIds = group.getTarget().memberIds();
+        // A silent fourth voter would raise the majority to all the others. It stays a member, and keeps its log and
+        // its replica.
+        if (voterIds.size() > group.getTarget().minVoterCount()) {
+            for (FollowerProgress follower : followers) {
+                if (follower.absentTickCount >= MAX_ABSENT_TICK_COUNT
+                        && voterIds.contains(follower.nodeId)
+                        && canRemove(follower, voterIds)) {
+                    voterIds.removeAll(List.of(follower.nodeId));
+                    return voterIds;
+                }
+            }
+        }
         if (voterIds.size() <= memberIds.size()) {
             for (FollowerProgress follower : followers) {
                 if (!voterIds.contains(follower.nodeId) && follower.currentTickCount > 0) {

@@ -724,6 +724,7 @@ public final class RaftGroup {
                 | (isConnectorCutOff ? MemberFlags.CONNECTOR_CUT_OFF : 0)
                 | (followerRole != null && followerRole.hasDiverged() ? MemberFlags.DIVERGED : 0)
                 | (log.isBlank() ? MemberFlags.BLANK : 0)
+                | (log.isIntact() ? MemberFlags.INTACT : 0)
                 | (isConfirmed() ? MemberFlags.CONFIRMED : 0);
     }
 
@@ -781,7 +782,7 @@ public final class RaftGroup {
     }
 
     void revokeConfirmation() {
-        log.setConfirmed(false);
+        log.distrustLog();
         catchUp = null;
         incarnation = node.getRandom().nextLong() | 1;
     }

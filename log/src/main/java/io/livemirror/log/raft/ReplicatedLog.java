@@ -35,6 +35,9 @@ public final class ReplicatedLog implements Closeable {
     private static final int MAX_SEND_WINDOW_BYTES = 32 << 20;
 
     private static final int MAX_WINDOW_BYTES = 4 << 20;
+    /** A larger budget serves only outages of the object store. A replica that far behind restores a checkpoint sooner than it replays. */
+    private static final long MAX_RETENTION_BYTES = 8L << 30;
+
     private static final long MIN_STALL_NANOS = 20_000_000;
 
     private final WalEnvironment environment;
@@ -168,6 +171,11 @@ public final class ReplicatedLog implements Closeable {
         return wal.getLiveBytes();
     }
 
+    /** Returns false while the disk is stalled, or has no room for new data. */
+    public boolean canSave() {
+        return !diskStalled && !space.isDiskLow();
+    }
+
     /** Returns the total duration of the writes that took 20 ms or more. */
     public long getStallNanos() {
         return stallNanos;
@@ -215,7 +223,8 @@ public final class ReplicatedLog implements Closeable {
         // A group is responsible for the node's entries only if it has at least an equal share of them.
         long sharedEntryCount = Math.min(space.countEntries(), log.computeWeightedEntryCount() * groups.size());
         return Math.max(
-                (double) wal.countBytesSince(log.getFirstPosition()) / options.budgetBytes(),
+                (double) wal.countBytesSince(log.getFirstPosition())
+                        / Math.min(options.budgetBytes(), MAX_RETENTION_BYTES),
                 (double) sharedEntryCount / options.maxEntryCount());
     }
 

@@ -7,5 +7,11 @@ import java.util.List;
  *
  * @param initialVoterIds the voters of an empty log; it never changes
  * @param servingIds the members that run the application, most preferred leader first
+ * @param minVoterCount a member that does not respond loses its vote while more voters than this remain
  */
-public record TargetMembership(List<Integer> initialVoterIds, List<Integer> memberIds, List<Integer> servingIds) {}
+public record TargetMembership(
+        List<Integer> initialVoterIds, List<Integer> memberIds, List<Integer> servingIds, int minVoterCount) {
+    public TargetMembership(List<Integer> initialVoterIds, List<Integer> memberIds, List<Integer> servingIds) {
+        this(initialVoterIds, memberIds, servingIds, Integer.MAX_VALUE);
+    }
+}

@@ -248,8 +248,10 @@ final class SegmentWriter {
 
     private Segment createFile(long generation) throws IOException {
         Path path = directory.resolve("%010d%s".formatted(generation, WalFormat.FILE_SUFFIX));
-        runWhenSpaceIsFree(() -> disk.openFile(path).close());
-        disk.syncDirectory(directory);
+        runWhenSpaceIsFree(() -> {
+            disk.openFile(path).close();
+            disk.syncDirectory(directory);
+        });
         return new Segment(path, disk.openSynchronousFile(path), 0, 0);
     }
 }

@@ -30,6 +30,7 @@ public final class WriteAheadLog implements Closeable {
     private final WalEnvironment environment;
     private final int segmentBytes;
     private final SegmentWriter writer;
+    private boolean isIncomplete;
     private final SortedMap<Integer, RecoveredGroup> recoveredGroups;
     private List<WalRecord> queuedRecords = new ArrayList<>();
     private long appendedRecordCount;
@@ -74,6 +75,11 @@ public final class WriteAheadLog implements Closeable {
             throw new LivemirrorException(
                     SqlState.DATA_CORRUPTED, "the only copy of the log is corrupt: " + recovery.corruption);
         }
+        // The next segment's header omits the corrupt suffix, so no later start would find the damage.
+        if (recovery.corruption != null) {
+            IncompleteLogMarker.createMarker(environment.disk(), environment.directory());
+        }
+        isIncomplete = IncompleteLogMarker.hasMarker(environment.disk(), environment.directory());
         writer = new SegmentWriter(
                 environment.disk(),
                 environment.directory(),
@@ -114,6 +120,11 @@ public final class WriteAheadLog implements Closeable {
         return recordNumber <= durableRecordCount;
     }
 
+    /** Returns whether the recovered groups may lack synced records. They must save that before the first flush, after which it is false. */
+    public boolean isIncomplete() {
+        return isIncomplete;
+    }
+
     /** Starts writing the queued records, unless a write is in progress. */
     public void flush(Listener listener) {
         if (writing || queuedRecords.isEmpty()) {
@@ -125,12 +136,17 @@ public final class WriteAheadLog implements Closeable {
         queuedRecords = new ArrayList<>();
         needsTerminator = false;
         writing = true;
+        boolean deletesMarker = isIncomplete;
+        isIncomplete = false;
         writeStartNanos = environment.clock().getMonotonicNanos();
         environment.writeExecutor().execute(() -> {
             try {
                 long[] positions = writer.write(records);
                 if (!terminator.isEmpty()) {
                     writer.write(terminator);
+                }
+                if (deletesMarker) {
+                    IncompleteLogMarker.deleteMarker(environment.disk(), environment.directory());
                 }
                 long newEndPosition = writer.getEndPosition();
                 environment.logExecutor().execute(() -> {

@@ -82,6 +82,16 @@ final class AdminCommand {
     }
 
     @Command(
+            name = "log-replicas",
+            description = "Sets how many nodes store each source's log. Five survive any two failures.")
+    void setLogReplicaCount(
+            @Mixin HttpServerOptions target,
+            @Parameters(paramLabel = "COUNT", description = "3 or 5.", showDefaultValue = Visibility.NEVER) int count)
+            throws IOException, InterruptedException {
+        target.printAction("log-replicas", Map.of("count", count));
+    }
+
+    @Command(
             name = "adopt-store",
             description =
                     "Prints how the catalog of a node that waits to start differs from that of an object store that was put back. With --history, selects one of them. --server must be that node.")

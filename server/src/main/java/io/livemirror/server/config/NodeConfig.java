@@ -38,6 +38,7 @@ public record NodeConfig(
         @Nullable S3Settings s3,
         long memoryBytes,
         long logBudgetBytes,
+        boolean diskNeverRollsBack,
         long spillLimitBytes,
         Duration checkpointInterval,
         int queryThreadCount,
@@ -79,6 +80,7 @@ public record NodeConfig(
                         "log_budget",
                         NodeConfig::parseLogBudget,
                         Math.clamp(diskBytes / 10, LogOptions.MIN_BUDGET_BYTES, LogOptions.DEFAULT_BUDGET_BYTES)),
+                table.getBoolean("disk_never_rolls_back", false),
                 table.getValue("spill_limit", ByteSizes::parse, diskBytes / 5),
                 Duration.ofSeconds(table.getInteger(
                         "checkpoint_interval_seconds",
@@ -112,6 +114,7 @@ public record NodeConfig(
                 object_store = "%s"
                 memory = "%dm"
                 log_budget = "%dm"
+                disk_never_rolls_back = %b
                 spill_limit = "%dm"
                 checkpoint_interval_seconds = %d
                 query_threads = %d
@@ -131,6 +134,7 @@ public record NodeConfig(
                         s3 == null ? objectDirectory : s3,
                         memoryBytes >> 20,
                         logBudgetBytes >> 20,
+                        diskNeverRollsBack,
                         spillLimitBytes >> 20,
                         checkpointInterval.toSeconds(),
                         queryThreadCount,

@@ -76,6 +76,7 @@ public record Administration(
                 yield new Outcome(progress.formatMessage(), progress.isFinished());
             }
             case "replace-node" -> replaceNode(request.path("node_id").asInt());
+            case "log-replicas" -> setLogReplicaCount(request.path("count").asInt());
             case "serving-replicas" ->
                 setServingReplicaCount(request.path("count").asInt());
             case "discard-unreadable-rows" ->
@@ -167,6 +168,33 @@ public record Administration(
         }
         catalogs.update(editor -> editor.setServingReplicaCount(count));
         return new Outcome("each source will have %d serving replicas".formatted(count), false);
+    }
+
+    private Outcome setLogReplicaCount(int count) {
+        if (count != 3 && count != 5) {
+            throw new LivemirrorException(
+                    SqlState.INVALID_PARAMETER_VALUE, "count=%d is neither 3 nor 5".formatted(count));
+        }
+        Catalog catalog = catalogs.update(editor -> {
+            if (!editor.getCatalog().features().hasLevel5()) {
+                throw new LivemirrorException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "log-replicas needs feature level 5; upgrade every node first");
+            }
+            editor.setMinLogReplicaCount(count);
+        });
+        long nodeCount = catalog.nodes().values().stream()
+                .filter(node -> !node.draining())
+                .count();
+        return new Outcome(
+                "each source's log will have %d members%s%s"
+                        .formatted(
+                                catalog.getLogReplicaCount(),
+                                catalog.getLogReplicaCount() > count ? ", because each serving replica is one" : "",
+                                nodeCount < catalog.getLogReplicaCount()
+                                        ? ", once that many nodes can hold replicas; %d can now".formatted(nodeCount)
+                                        : ""),
+                false);
     }
 
     private Outcome recoverSources(RecoveryRequest request) throws IOException {

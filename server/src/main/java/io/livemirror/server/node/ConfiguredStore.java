@@ -17,7 +17,7 @@ import java.util.Objects;
 
 /** The object store that a node's configuration names. */
 public record ConfiguredStore(NodeConfig config) {
-    private interface SetupAction {
+    interface SetupAction {
         boolean run(ObjectStore objectStore) throws IOException;
     }
 
@@ -59,7 +59,7 @@ public record ConfiguredStore(NodeConfig config) {
     }
 
     /** Uses a cache of its own, because a running node can have the data directory. */
-    private boolean runAction(SetupAction action) throws IOException {
+    boolean runAction(SetupAction action) throws IOException {
         Path cacheDirectory = Files.createTempDirectory("livemirror-cache");
         try (ObjectStore objectStore = openStore(cacheDirectory, DiskSpace.UNLIMITED)) {
             return action.run(objectStore);

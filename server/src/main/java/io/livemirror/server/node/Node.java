@@ -44,8 +44,8 @@ import io.livemirror.definition.ddl.RoleStatements;
 import io.livemirror.definition.security.ScramVerifier;
 import io.livemirror.execution.aggregate.Aggregations;
 import io.livemirror.execution.memory.SpillSpace;
+import io.livemirror.log.wal.IncompleteLogMarker;
 import io.livemirror.objectstore.ObjectStore;
-import io.livemirror.objectstore.ObjectStoreCheck;
 import io.livemirror.pgwire.server.PgwireOptions;
 import io.livemirror.pgwire.server.PgwireServer;
 import io.livemirror.protocol.transport.PeerSettings;
@@ -120,6 +120,9 @@ final class Node {
     private volatile boolean hasWarmedUp;
     private @Nullable NodeShutdown shutdown;
 
+    /** Is set if the object store was unavailable at the start. */
+    private @Nullable DeferredRegistration deferredRegistration;
+
     private Node(NodeConfig config) {
         this.config = config;
         memory = MemoryLayout.divide(config.memoryBytes());
@@ -149,37 +152,32 @@ final class Node {
         LOGGER.info("Node {} is starting", config.node().id());
         DataDirectory directory = addService(new DataDirectory(config.dataDirectory()));
         ObjectStore objectStore = openObjectStore(directory);
-        ConfiguredStoreLocation location = new ConfiguredStoreLocation(config);
+        DeferredRegistration deferred = deferredRegistration;
         OfflineUpgrade upgrade = new OfflineUpgrade(objectStore, config.node());
-        upgrade.requireStoppedCluster();
-        waitForCatalogDecision(directory, objectStore, location);
-        CatalogService catalogs = NodeRegistration.openCatalog(
-                objectStore, directory.getCatalogFile(), config.node().id(), location);
-        NodeRegistration registration = addService(new NodeRegistration(
-                catalogs,
-                objectStore,
-                new NodeIdentity(config.node(), directory.assignDiskId(), directory.hasLog(), location)));
-        directory.checkOwner(catalogs.getCatalog().clusterId(), config.node().id());
+        if (deferred == null) {
+            upgrade.requireStoppedCluster();
+        }
+        CatalogService catalogs = deferred == null ? openCatalog(directory, objectStore) : deferred.getCatalogs();
         NodeReplacement replacement = new NodeReplacement(catalogs, objectStore);
-        new OperatorWait(config, security)
-                .waitForDecision(
-                        catalogs::getCatalog,
-                        registration::findWaitReason,
-                        "replace-node",
-                        request ->
-                                replacement.replaceNode(request.path("node_id").asInt()));
-        upgrade.raiseFeatureLevel(catalogs);
+        NodeRegistration registration =
+                deferred == null ? waitForNodeId(directory, objectStore, catalogs, replacement) : null;
         UrlCipher cipher = new UrlCipher(objectStore, () -> SecurityDirectory.readSecrets(security));
-        cipher.encryptStoredUrls(catalogs);
+        if (registration != null) {
+            upgrade.raiseFeatureLevel(catalogs);
+            cipher.encryptStoredUrls(catalogs);
+        }
         Transport transport = startTransport(catalogs);
         CatalogPropagator propagator = addService(CatalogPropagator.start(catalogs, transport));
-        propagator.setStoreReaderProbe(registration::listStoreReaders);
-        setFirstPassword(catalogs);
-        registration.registerNode(fatalErrorHandler);
+        if (registration != null) {
+            propagator.setStoreReaderProbe(registration::listStoreReaders);
+            setFirstPassword(catalogs);
+            registration.registerNode(fatalErrorHandler);
+        }
 
         Executor storageExecutor = startStorageExecutor();
-        MemoryBudget storageBudget = new MemoryBudget(
-                memory.storageBytes(), memory.getMaxStorageBytes(), MetadataBudget.createForHeap(), storageExecutor);
+        MetadataBudget metadataBudget = MetadataBudget.createForHeap();
+        MemoryBudget storageBudget =
+                new MemoryBudget(memory.storageBytes(), memory.getMaxStorageBytes(), metadataBudget, storageExecutor);
         LocalStorageEngine storage = new LocalStorageEngine(
                 StorageConfiguration.createDefault(directory.resolve("storage-spill"), memory.storageBytes()),
                 storageBudget,
@@ -189,12 +187,15 @@ final class Node {
                 storageExecutor);
         ObjectRoots roots = new ObjectRoots(storage);
         PutBackRecovery putBacks = new PutBackRecovery(catalogs, roots);
-        putBacks.reconcileCatalog();
+        if (registration != null) {
+            putBacks.reconcileCatalog();
+        }
         AggregateAttachments attachments = new AggregateAttachments();
         storage.setAttachments(attachments);
         SourceHost host = addService(SourceHost.start(
                 SourceHostOptions.createDefault(directory.getLogDirectory(), config.logBudgetBytes())
-                        .withCheckpointInterval(config.checkpointInterval()),
+                        .withCheckpointInterval(config.checkpointInterval())
+                        .withDiskNeverRollsBack(config.diskNeverRollsBack()),
                 transport,
                 catalogs,
                 storage,
@@ -202,7 +203,20 @@ final class Node {
         SnapshotService snapshots =
                 addService(SnapshotService.start(catalogs, objectStore, storage, host, BindingChecker::findProblems));
         host.setWarmUpMeter(() -> Warmup.measureWork(storage.getBufferPool()));
-        registration.watchReadiness(host::isReady);
+        if (registration != null) {
+            registration.watchReadiness(host::isReady);
+        } else {
+            Objects.requireNonNull(deferred)
+                    .startWaiting(
+                            late -> {
+                                cipher.encryptStoredUrls(catalogs);
+                                setFirstPassword(catalogs);
+                                late.registerNode(fatalErrorHandler);
+                                propagator.setStoreReaderProbe(late::listStoreReaders);
+                                late.watchReadiness(host::isReady);
+                            },
+                            fatalErrorHandler);
+        }
         addService(new DelayMonitor());
         // With S3, the log's changes are written to the bucket, and the cache frees the space that local files need.
         host.setDiskSpaceCheck(logBytes -> diskMonitor.hasRoomForChanges(config.s3() == null ? logBytes : 0));
@@ -230,7 +244,15 @@ final class Node {
         ConnectorHost connectors = addService(ConnectorHost.start(
                 config.node().id(),
                 new ConnectorServices(catalogs, host, queries, objectStore, cipher, directory.resolve("load-spool"))));
-        NodeResources resources = new NodeResources(host, host::getSourceStatuses, storage::getMemoryUsage);
+        NodeResources resources = new NodeResources(
+                host,
+                host::getSourceStatuses,
+                storage::getMemoryUsage,
+                () -> new NodeResources.Usage(
+                        host.isFailing(),
+                        diskSpace.getFreeBytes(),
+                        storage.getBufferPool().getUsedBytes(),
+                        queries.getMemoryPool().getReservedBytes()));
         TableFileStore tableFiles =
                 addService(new TableFileStore(config.node().id(), objectStore, storage.getBufferPool()));
         PeerCalls peerCalls = new PeerCalls(transport);
@@ -257,7 +279,8 @@ final class Node {
         if (!config.node().gatewayOnly()) {
             new FlushWarmup(host, catalogs::getCatalog).startThread();
         }
-        Supplier<LoadReport> loadReports = () -> host.callNode(LoadReport::collect);
+        Supplier<LoadReport> loadReports = () -> host.callNode(
+                node -> LoadReport.collect(node, metadataBudget.isMostlyUsed() || !diskSpace.hasRoomForReplica()));
         addService(Balancer.start(catalogs, transport, loadReports, new SilentSourceMonitor(host.getWatermarks())));
         PlannedRestarts restarts = new PlannedRestarts(catalogs, peerCalls, loadReports);
         addService(new CommitRecorder(
@@ -301,6 +324,38 @@ final class Node {
         addService(host::transferLeaderships);
     }
 
+    private CatalogService openCatalog(DataDirectory directory, ObjectStore objectStore) throws IOException {
+        ConfiguredStoreLocation location = new ConfiguredStoreLocation(config);
+        waitForCatalogDecision(directory, objectStore, location);
+        return NodeRegistration.openCatalog(
+                objectStore, directory.getCatalogFile(), config.node().id(), location);
+    }
+
+    private NodeRegistration waitForNodeId(
+            DataDirectory directory, ObjectStore objectStore, CatalogService catalogs, NodeReplacement replacement)
+            throws IOException {
+        NodeRegistration registration = addService(new NodeRegistration(
+                catalogs,
+                objectStore,
+                new NodeIdentity(
+                        config.node(),
+                        directory.assignDiskId(),
+                        directory.hasLog(),
+                        new ConfiguredStoreLocation(config))));
+        directory.checkOwner(catalogs.getCatalog().clusterId(), config.node().id());
+        new OperatorWait(config, security)
+                .waitForDecision(
+                        catalogs::getCatalog,
+                        registration::findWaitReason,
+                        "replace-node",
+                        request ->
+                                replacement.replaceNode(request.path("node_id").asInt()));
+        if (directory.hasLog() && !registration.hasRegisteredDisk()) {
+            IncompleteLogMarker.createMarker(Disk.LOCAL, directory.getLogDirectory());
+        }
+        return registration;
+    }
+
     private void waitForCatalogDecision(
             DataDirectory directory, ObjectStore objectStore, ConfiguredStoreLocation location) throws IOException {
         Catalog known = CatalogService.readLocalCopy(directory.getCatalogFile());
@@ -327,7 +382,10 @@ final class Node {
         ConfiguredStore configured = new ConfiguredStore(config);
         Path cacheDirectory = config.dataDirectory().resolve("object-cache");
         ObjectStore objectStore = configured.openStore(cacheDirectory, diskSpace);
-        ObjectStoreCheck.checkPutIfAbsent(objectStore);
+        deferredRegistration = DeferredRegistration.checkStore(configured, objectStore, directory);
+        if (deferredRegistration != null) {
+            addService(deferredRegistration);
+        }
         if (!Files.exists(directory.getCatalogFile()) && !configured.hasCluster(objectStore)) {
             new OperatorWait(config, security)
                     .waitWithoutCatalog(() -> configured.hasCluster(objectStore)
@@ -432,7 +490,7 @@ final class Node {
         if (isReady && !hasWarmedUp && host.isWarm()) {
             hasWarmedUp = true;
         }
-        return new NodeHealth(isReady, hasWarmedUp);
+        return new NodeHealth(isReady && !host.isFailing(), hasWarmedUp && !host.isFailing());
     }
 
     /** A rolling restart stops the next node once this is true, so it also waits for replicas that have yet to be placed. */

@@ -66,7 +66,8 @@ final class AttachmentObject {
         try (SnapshotPin pin = pinWatermark(source)) {
             if (pin != null) {
                 byte[] bytes = ObjectEnvelope.readPayload(
-                        source.objects().readObject(name), source.objects().formatKey(name));
+                        source.objects().readObjectOrCopy(name),
+                        source.objects().formatKey(name));
                 source.attachments().restoreContent(source.sourceId(), pin, bytes);
             }
         } catch (IOException | LivemirrorException e) {

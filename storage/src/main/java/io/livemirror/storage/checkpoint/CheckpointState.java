@@ -113,7 +113,7 @@ final class CheckpointState {
         objects.<ObjectName, Listing>openObjects(
                 names.subList(knownCount, names.size()),
                 listingName -> ObjectEnvelope.decodeJson(
-                        Manifest.openRequired(objects, name, listingName, objects::readObject),
+                        Manifest.openRequired(objects, name, listingName, objects::readObjectOrCopy),
                         Listing.class,
                         objects.formatKey(listingName)),
                 consumer);

@@ -46,7 +46,7 @@ record Manifest(
     }
 
     static Manifest readManifest(SourceObjects objects, ObjectName name) throws IOException {
-        return ObjectEnvelope.decodeJson(objects.readObject(name), Manifest.class, objects.formatKey(name));
+        return ObjectEnvelope.decodeJson(objects.readObjectOrCopy(name), Manifest.class, objects.formatKey(name));
     }
 
     /** A manifest is deleted before the objects that it references, so while it exists, a missing object is damage. */

@@ -68,7 +68,7 @@ public final class MetadataBudget {
         return usedBytes.get() + reservedBytes.get() + byteCount <= limitBytes - marginBytes;
     }
 
-    boolean isMostlyUsed() {
+    public boolean isMostlyUsed() {
         return usedBytes.get() + reservedBytes.get() > limitBytes / 2;
     }
 

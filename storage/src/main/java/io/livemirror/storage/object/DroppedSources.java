@@ -16,8 +16,9 @@ public record DroppedSources(ObjectStore objectStore) {
 
     /** Returns the sources that have a marker or an object, of which the caller selects the dropped ones. A crash can follow a drop before its marker exists. */
     public List<Integer> listSourceIds() throws IOException {
-        return Stream.concat(objectStore.list(PREFIX).stream(), objectStore.list("sources/").stream())
-                .map(key -> key.split("/", -1)[1])
+        return Stream.concat(
+                        objectStore.list(PREFIX).stream().map(key -> key.substring(PREFIX.length())),
+                        objectStore.listDirectories("sources/").stream())
                 .distinct()
                 .filter(text -> text.matches("[0-9]{1,9}"))
                 .map(Integer::valueOf)

@@ -36,6 +36,7 @@ final class ReplicaRecovery {
     private final CommittedLog committed;
     private @Nullable SourceSnapshot storedCheckpoint;
     private boolean isReadingCheckpoint;
+    private boolean hasReadFailed;
     private long refusedLastIndex = -1;
     private @Nullable Fence fence;
     private int orderedEpoch;
@@ -167,7 +168,8 @@ final class ReplicaRecovery {
         }
         if (storedCheckpoint == null) {
             startReadingCheckpoint();
-            return false;
+            // An intact log is not old, so it need not wait for the end of an outage.
+            return hasReadFailed && log.isIntact();
         }
         if ((log.getLastIndex() > 0 || !hasLostMajorityOfDisks())
                 && describeLog(false).reachesCheckpoint(storedCheckpoint)) {
@@ -196,6 +198,7 @@ final class ReplicaRecovery {
             environment.logExecutor().execute(() -> {
                 isReadingCheckpoint = false;
                 storedCheckpoint = checkpoint;
+                hasReadFailed = checkpoint == null;
                 if (checkpoint != null) {
                     group.getRecovery().retryElection();
                 }

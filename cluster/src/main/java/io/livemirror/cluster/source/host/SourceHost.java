@@ -5,6 +5,7 @@ import io.livemirror.cluster.source.IngestListener;
 import io.livemirror.cluster.source.IngestService;
 import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.cluster.source.SenderLink;
+import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.pin.ClusterPins;
@@ -177,6 +178,11 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         return node.openStream(sourceId, listener);
     }
 
+    @Override
+    public SenderPosition getSavedPosition(int sourceId) {
+        return callNode(current -> current.getSavedPosition(sourceId));
+    }
+
     /** See {@link SourceNode#receiveFrame}. */
     public void receiveFrame(SenderLink link, IngestMessage.Frame frame, Runnable handledListener) {
         node.receiveFrame(link, frame);
@@ -218,6 +224,11 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
     /** See {@link SourceNode#setWarmUpMeter}. */
     public void setWarmUpMeter(Supplier<WarmUpWork> meter) {
         loop.execute(() -> node.setWarmUpMeter(meter));
+    }
+
+    /** Returns whether this node has been unable to save for some seconds. */
+    public boolean isFailing() {
+        return node.isFailing();
     }
 
     public WatermarkTable getWatermarks() {

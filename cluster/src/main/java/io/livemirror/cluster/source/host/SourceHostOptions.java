@@ -24,6 +24,15 @@ public record SourceHostOptions(
                 Duration.ofMillis(500));
     }
 
+    public SourceHostOptions withDiskNeverRollsBack(boolean neverRollsBack) {
+        return new SourceHostOptions(
+                logDirectory,
+                log.withDiskNeverRollsBack(neverRollsBack),
+                replayThreadCount,
+                checkpointInterval,
+                horizonGrace);
+    }
+
     public SourceHostOptions withCheckpointInterval(Duration interval) {
         return new SourceHostOptions(logDirectory, log, replayThreadCount, interval, horizonGrace);
     }

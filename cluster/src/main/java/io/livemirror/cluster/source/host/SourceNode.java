@@ -12,6 +12,7 @@ import io.livemirror.cluster.source.IngestStream;
 import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.ReplicaStatus;
 import io.livemirror.cluster.source.SenderLink;
+import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.entry.LargeBatchMemory;
 import io.livemirror.cluster.source.entry.SteadyClock;
@@ -88,6 +89,7 @@ public final class SourceNode implements IngestService, ServingStores {
     private volatile boolean hasSeveralBacklogs;
 
     private final WarmUpMonitor warmUp = new WarmUpMonitor();
+    private final SaveMonitor saveMonitor;
     private final ObjectService objects;
     private final Set<SenderLink> senderLinks = new LinkedHashSet<>();
 
@@ -117,6 +119,7 @@ public final class SourceNode implements IngestService, ServingStores {
             throws IOException {
         logExecutor = environment.logExecutor();
         clock = new SteadyClock(environment.clock());
+        saveMonitor = new SaveMonitor(clock.getMicros());
         catalog = catalogs.getCatalog();
         firstNewSourceId = catalog.nextId();
         boolean replicated = catalog.sources().values().stream()
@@ -208,6 +211,13 @@ public final class SourceNode implements IngestService, ServingStores {
         });
     }
 
+    /** For the log thread. */
+    @Override
+    public SenderPosition getSavedPosition(int sourceId) {
+        SourceReplica replica = replicas.get(sourceId);
+        return replica == null ? SenderPosition.NONE : replica.getSavedPosition();
+    }
+
     @Override
     public @Nullable SourceStore findStore(int sourceId) {
         return stores.get(sourceId);
@@ -232,6 +242,7 @@ public final class SourceNode implements IngestService, ServingStores {
         if (warmUp.isSampleDue(clock.getMicros())) {
             sampleWarmUp();
         }
+        saveMonitor.addSample(log.canSave(), clock.getMicros());
 
         long logDelayNanos = Math.min(replayEnvironment.pacer().runCycle(), log.runCycle());
         logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
@@ -240,6 +251,11 @@ public final class SourceNode implements IngestService, ServingStores {
             objects.setRetainedLeases(retainedLeases);
         }
         return Math.min(logDelayNanos, Math.min(exchange.runCycle(), objects.runCycle()));
+    }
+
+    /** Returns whether this node has been unable to save for some seconds. Thread-safe. */
+    public boolean isFailing() {
+        return saveMonitor.isFailing();
     }
 
     private void sampleWarmUp() {
@@ -464,7 +480,7 @@ public final class SourceNode implements IngestService, ServingStores {
         return clock;
     }
 
-    Catalog getCatalog() {
+    public Catalog getCatalog() {
         return catalog;
     }
 

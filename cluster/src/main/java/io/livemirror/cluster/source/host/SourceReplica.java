@@ -3,6 +3,7 @@ package io.livemirror.cluster.source.host;
 import io.livemirror.catalog.Placement;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.ReplicaStatus;
+import io.livemirror.cluster.source.SenderPosition;
 import io.livemirror.cluster.source.entry.SourceEntryCodec;
 import io.livemirror.cluster.source.entry.SourceProgress;
 import io.livemirror.cluster.source.entry.SourceState;
@@ -158,6 +159,10 @@ final class SourceReplica {
                         group.getLog(), group.getCommitIndex(), group.getLog().getLastIndex())
                 .progress()
                 .commitMicros();
+    }
+
+    SenderPosition getSavedPosition() {
+        return committed.getState().progress().position();
     }
 
     IngestCoordinator getIngest() {
@@ -619,10 +624,14 @@ final class SourceReplica {
         return tail.getLagTracer().computeTrace(node.getClock().getMicros());
     }
 
-    private static TargetMembership createTarget(Placement placement) {
+    private TargetMembership createTarget(Placement placement) {
         List<Integer> servingIds = placement.servingNodeIds().stream()
                 .sorted(Comparator.comparing(nodeId -> nodeId != placement.preferredLeaderId()))
                 .toList();
-        return new TargetMembership(placement.initialNodeIds(), placement.logNodeIds(), servingIds);
+        return new TargetMembership(
+                placement.initialNodeIds(),
+                placement.logNodeIds(),
+                servingIds,
+                node.getCatalog().features().hasLevel5() ? node.getCatalog().getLogReplicaCount() : Integer.MAX_VALUE);
     }
 }

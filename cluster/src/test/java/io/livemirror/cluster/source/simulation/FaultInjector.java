@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /**
  * Injects random faults, any number at a time. The one limit is the one that the design assumes: a disk loses synced
- * data only after the group has recovered from the previous such loss, and never as a source's only copy.
+ * data only after the group has recovered from the previous such loss, or the previous two with five members, and never as a source's only copy.
  */
 final class FaultInjector {
     private final SimulatedCluster cluster;
@@ -24,11 +24,18 @@ final class FaultInjector {
     private final List<Consumer<SimulatedNode>> faults = new ArrayList<>();
     private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
     private final Map<Integer, Long> divergentTermsBySourceId = new HashMap<>();
-    private boolean diskLossAllowed;
+    private final List<Integer> memberCounts;
+    private int allowedDiskLossCount;
     private boolean stopped;
     private boolean isProlonging;
 
     FaultInjector(SimulatedCluster cluster) {
+        this(cluster, List.of());
+    }
+
+    /** A move draws its number of members from {@code memberCounts}, or mostly has three if that is empty. */
+    FaultInjector(SimulatedCluster cluster, List<Integer> memberCounts) {
+        this.memberCounts = memberCounts;
         this.cluster = cluster;
         scheduler = cluster.scheduler;
         gateways = new GatewayChecker(cluster);
@@ -121,7 +128,9 @@ final class FaultInjector {
         if (scheduler.drawChance(0.3)) {
             backups.put(node.id, node.disk.copy());
         }
-        diskLossAllowed |= cluster.nodes.size() > 1 && cluster.isRecovered();
+        if (cluster.nodes.size() > 1 && cluster.isRecovered()) {
+            allowedDiskLossCount = (cluster.getCatalog().getLogReplicaCount() - 1) / 2;
+        }
         scheduler.drawElement(faults).accept(node);
     }
 
@@ -210,12 +219,12 @@ final class FaultInjector {
 
     /** Restarts a node with an old, an empty or a corrupt disk. */
     private void loseDiskData(SimulatedNode node) {
-        if (!diskLossAllowed) {
+        if (allowedDiskLossCount == 0) {
             return;
         }
-        diskLossAllowed = false;
+        allowedDiskLossCount--;
         node.cutPower();
-        int kind = scheduler.random.nextInt(3);
+        int kind = scheduler.random.nextInt(node.diskNeverRollsBack ? 2 : 3);
         scheduler.trace(() -> "nodeId=%d loses disk data: kind=%d".formatted(node.id, kind));
         switch (kind) {
             case 0 -> node.wipeDisk();
@@ -266,7 +275,7 @@ final class FaultInjector {
     /** One node learns of the source only from its peers. */
     private void addSource(SimulatedNode node) {
         if (cluster.senders.size() < 3) {
-            diskLossAllowed = false;
+            allowedDiskLossCount = 0;
             failObjectStoreOnNode(node);
             gateways.addSource();
         }
@@ -333,7 +342,9 @@ final class FaultInjector {
         List<Integer> nodeIds =
                 new ArrayList<>(cluster.nodes.stream().map(node -> node.id).toList());
         Collections.shuffle(nodeIds, scheduler.random);
-        int copyCount = Math.min(nodeIds.size(), scheduler.drawChance(0.9) ? 3 : 2);
+        int copyCount = Math.min(
+                nodeIds.size(),
+                !memberCounts.isEmpty() ? scheduler.drawElement(memberCounts) : scheduler.drawChance(0.9) ? 3 : 2);
         cluster.moveSource(scheduler.drawElement(cluster.senders).sourceId, nodeIds.subList(0, copyCount));
     }
 }

@@ -40,6 +40,9 @@ final class SimulatedNode implements Clock {
 
     /** Whether the machine is gone for good. */
     boolean isLost;
+
+    /** The setting {@code disk_never_rolls_back} of its next process. */
+    boolean diskNeverRollsBack;
     /** Whether a fault has been injected that may stop the process. */
     boolean expectsFatalError;
 

@@ -93,7 +93,7 @@ final class SimulatedProcess implements CatalogExchange.StoreReader {
         exchange = new CatalogExchange(catalogs, transport, backgroundExecutor, this);
         exchange.announceProcess();
         sourceNode = new SourceNode(
-                cluster.options,
+                cluster.options.withDiskNeverRollsBack(node.diskNeverRollsBack),
                 environment,
                 transport,
                 catalogs,

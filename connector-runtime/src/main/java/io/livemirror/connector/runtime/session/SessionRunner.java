@@ -1,5 +1,6 @@
 package io.livemirror.connector.runtime.session;
 
+import io.livemirror.connector.runtime.schema.MappingStore;
 import io.livemirror.connector.spi.ConnectorStatus;
 import io.livemirror.connector.spi.SourceFollower;
 import io.livemirror.core.error.LivemirrorException;
@@ -17,6 +18,7 @@ public final class SessionRunner implements SourceFollower {
     private static final Logger LOGGER = LoggerFactory.getLogger(SessionRunner.class);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration STATE_REFRESH_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration STATE_CHECK_INTERVAL = Duration.ofMillis(500);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
 
     private final int sourceId;
@@ -96,19 +98,35 @@ public final class SessionRunner implements SourceFollower {
 
     /** Keeps the source's state cached, so that this node can take over during an outage of the object store. */
     private void refreshStates(ConnectorContext context) {
+        long refreshedStateId = 0;
+        long cachedStateId = 0;
+        long refreshNanos = System.nanoTime() - STATE_REFRESH_INTERVAL.toNanos();
         while (!isStopped) {
             try {
-                if (session == null || !session.isLeading()) {
+                long savedStateId = MappingStore.setFingerprint(
+                        context.log().getSavedPosition(sourceId).stateId(), 0);
+                if ((session == null || !session.isLeading())
+                        && (savedStateId != refreshedStateId
+                                || System.nanoTime() - refreshNanos >= STATE_REFRESH_INTERVAL.toNanos())) {
+                    refreshedStateId = savedStateId;
+                    refreshNanos = System.nanoTime();
                     List<Long> stateIds = context.store().refreshCache();
                     // A former leader can have the only intact copy.
                     if (!stateIds.isEmpty()) {
                         context.store().repairState(stateIds.getLast());
+                        if (stateIds.getLast() != cachedStateId) {
+                            cachedStateId = stateIds.getLast();
+                            LOGGER.info(
+                                    "This node can follow source {} from state {}",
+                                    context.sourceName(),
+                                    Long.toHexString(cachedStateId));
+                        }
                     }
                 }
             } catch (IOException | RuntimeException exception) {
                 LOGGER.debug("Cannot read the state of source {}", context.sourceName(), exception);
             }
-            LockSupport.parkNanos(STATE_REFRESH_INTERVAL.toNanos());
+            LockSupport.parkNanos(STATE_CHECK_INTERVAL.toNanos());
         }
     }
 
