@@ -123,8 +123,9 @@ final class FragmentCodec {
                 .forEach(filter -> parts.add(BatchCodec.encodeBatch(((KeySet) filter.values()).toBatch(), 0)));
         Fragment.Stage stage = fragment.stage();
         if (stage != null) {
-            ByteBuffer part = ByteBuffer.allocate(
-                    Long.BYTES + Integer.BYTES * stage.nodeIds().size() + 1);
+            ByteBuffer part = ByteBuffer.allocate(Long.BYTES
+                    + Integer.BYTES * stage.nodeIds().size()
+                    + (stage.checksShardKeys() ? 2 : 1));
             part.putLong(stage.id());
             stage.nodeIds().forEach(part::putInt);
             parts.add(part.array());
@@ -269,7 +270,8 @@ final class FragmentCodec {
                 stageId,
                 Stream.generate(part::getInt)
                         .limit(part.remaining() / Integer.BYTES)
-                        .toList());
+                        .toList(),
+                part.remaining() > 1);
     }
 
     /** Returns the length-prefixed part at the position of {@code buffer}, and moves past it. */

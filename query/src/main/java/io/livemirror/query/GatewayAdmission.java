@@ -48,13 +48,16 @@ final class GatewayAdmission {
                 : CostPermit.Lane.FRESH;
     }
 
-    /** Returns whether the plan has an aggregate over a projected table scan, which is what the cache holds. */
+    /** Returns whether the plan has an aggregate over projected or joined table scans, which is what the cache holds. */
     private static boolean aggregatesScan(PlanNode plan, boolean isAggregated) {
         if (plan instanceof PlanNode.TableScan) {
             return isAggregated;
         }
-        boolean aggregatesInput =
-                plan instanceof PlanNode.Aggregate || (isAggregated && plan instanceof PlanNode.Project);
+        boolean aggregatesInput = plan instanceof PlanNode.Aggregate
+                || (isAggregated
+                        && (plan instanceof PlanNode.Project
+                                || plan instanceof PlanNode.Join
+                                || plan instanceof PlanNode.Exchange));
         for (PlanNode input : PlanNodes.getInputs(plan)) {
             if (aggregatesScan(input, aggregatesInput)) {
                 return true;

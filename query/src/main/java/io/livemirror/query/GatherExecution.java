@@ -426,7 +426,12 @@ final class GatherExecution {
         List<Integer> nodeIds = List.copyOf(splitsByNode.keySet());
         fragment = fragment.withStage(
                 nodeIds.size() > 1
-                        ? new Fragment.Stage(ThreadLocalRandom.current().nextLong(), nodeIds)
+                        ? new Fragment.Stage(
+                                ThreadLocalRandom.current().nextLong(),
+                                nodeIds,
+                                runtime.isAggregateCacheEnabled()
+                                        && !mode.isLong()
+                                        && query.request.catalog().features().hasLevel5())
                         : null);
         encodedRequest = null;
         splitsByNode.forEach((nodeId, splits) -> stageAttempts.add(startRemotePart(nodeId, splits)));

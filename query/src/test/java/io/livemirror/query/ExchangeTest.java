@@ -170,8 +170,8 @@ final class ExchangeTest extends QueryTestBase {
         QueryNode node = cluster.services.get(1).getNode();
         QueryTask task = node.scheduler().createTask(false);
         try (NodeContext context = CacheRefresher.createContext(node, task, ZoneOffset.UTC);
-                ExchangeSession session =
-                        new ExchangeSession(node.transport(), new Fragment.Stage(1, List.of(1, 2)), task, context)) {
+                ExchangeSession session = new ExchangeSession(
+                        node.transport(), new Fragment.Stage(1, List.of(1, 2), false), task, context)) {
             // The message is the first of its link, and ends stream 0 of exchange 0.
             session.onMessage(MessageType.EXCHANGE_END, 2, ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES));
             assertThatThrownBy(() -> session.getPeers(1).openStream()).hasMessageContaining("different exchanges");

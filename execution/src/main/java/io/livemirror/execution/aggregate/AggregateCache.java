@@ -35,7 +35,7 @@ final class AggregateCache {
     private static final int MAX_QUERY_COUNT = 1024;
     private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(2);
     /** Runs of one shape whose time bounds differ by more than this are separate queries. */
-    private static final long MAX_BOUND_SHIFT_MICROS = TimeUnit.SECONDS.toMicros(60);
+    static final long MAX_BOUND_SHIFT_MICROS = TimeUnit.SECONDS.toMicros(60);
 
     /** A run that follows another this closely is a hedge or a retry, and says nothing about the query's interval. */
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -106,6 +106,10 @@ final class AggregateCache {
     /** Lets the deleted rows also use half of what queries have not reserved of {@code queryHeap}. */
     void borrowFrom(MemoryPool queryHeap) {
         borrowableBytes = () -> (queryHeap.getLimitBytes() - queryHeap.getReservedBytes()) / 2;
+    }
+
+    static boolean isExternalError(LivemirrorException error) {
+        return EXTERNAL_ERROR_CLASSES.contains(error.getSqlState().getCode().substring(0, 2));
     }
 
     long getRetainedBytes() {
@@ -228,7 +232,7 @@ final class AggregateCache {
     }
 
     /** A bound is constant, or follows {@code now()} and has then moved by about {@code keptMicros}. */
-    private static double measureShift(@Nullable ColumnRange previous, @Nullable ColumnRange current, long keptMicros) {
+    static double measureShift(@Nullable ColumnRange previous, @Nullable ColumnRange current, long keptMicros) {
         if (previous == null || current == null || previous.column() != current.column()) {
             return previous == null && current == null ? 0 : Double.POSITIVE_INFINITY;
         }
@@ -415,9 +419,7 @@ final class AggregateCache {
 
         /** Closes a family if {@code error} can be due to rows that its queries do not select, and returns whether it has. */
         boolean closeFamilyIfCause(LivemirrorException error) {
-            boolean isCause = lastAggregate.isFamily()
-                    && !EXTERNAL_ERROR_CLASSES.contains(
-                            error.getSqlState().getCode().substring(0, 2));
+            boolean isCause = lastAggregate.isFamily() && !isExternalError(error);
             if (isCause) {
                 close();
             }

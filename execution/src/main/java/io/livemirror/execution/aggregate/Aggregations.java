@@ -30,6 +30,7 @@ public final class Aggregations {
     /** Lets the aggregate cache use a part of {@code queryHeap} while no query reserves it. */
     public static void lendToCache(MemoryPool queryHeap) {
         AggregateCache.SHARED.borrowFrom(queryHeap);
+        JoinCache.replaceShared(queryHeap);
     }
 
     public static BlockingOperator create(Aggregate node, OperatorContext context) {
@@ -67,7 +68,7 @@ public final class Aggregations {
     }
 
     public static boolean isCacheable(Aggregate node, EvaluationContext context) {
-        return ScanAggregate.tryCreate(node, context) != null;
+        return ScanAggregate.tryCreate(node, context) != null || JoinAggregate.tryCreate(node, context) != null;
     }
 
     /** Records a run of {@code node}, and returns whether {@link #tryRunOverScan} would now use the cache for it. */
@@ -130,7 +131,7 @@ public final class Aggregations {
         return node.step() == Step.PARTIAL ? states : mergeStates(node, states, context);
     }
 
-    private static MorselSource mergeStates(Aggregate node, MorselSource states, OperatorContext context) {
+    static MorselSource mergeStates(Aggregate node, MorselSource states, OperatorContext context) {
         BlockingOperator merger = new HashAggregation(
                 AggregateLayout.of(node, context.getEvaluationContext()), true, node.step() == Step.PARTIAL, context);
         context.runPipeline(states, merger::createSink);

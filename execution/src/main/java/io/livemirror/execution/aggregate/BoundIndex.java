@@ -40,6 +40,9 @@ final class BoundIndex {
     private static final int MAX_UNINDEXED_ROW_COUNT =
             (int) Thresholds.chooseValue("BoundIndex.MAX_UNINDEXED_ROW_COUNT", 1 << 16, 16, 4096);
 
+    /** One for each bound of the time range. */
+    private static final int MAX_INDEX_COUNT = 2;
+
     private final ColumnRange range;
     private final long lookaheadMicros;
 
@@ -125,6 +128,26 @@ final class BoundIndex {
                         .map(dense ->
                                 new DenseRange(dense.firstRowId, Math.min(dense.endRowId, toRowId), dense.statistics))
                         .toList());
+    }
+
+    /** Returns an index of {@code part} for a range of row ids, and makes it the last of {@code indexes}. The least recently used is first. */
+    static BoundIndex findOrBuild(
+            List<BoundIndex> indexes, ColumnRange part, ListedRowScanner rows, long firstRowId, long endRowId) {
+        for (BoundIndex index : indexes) {
+            if (index.coversRange(part, rows.source().pin().getTimestamp())) {
+                index.extendIfBehind(rows, endRowId);
+                indexes.remove(index);
+                indexes.add(index);
+                return index;
+            }
+        }
+        BoundIndex index = new BoundIndex(part, firstRowId);
+        index.addRows(rows, endRowId);
+        if (indexes.size() == MAX_INDEX_COUNT) {
+            indexes.removeFirst();
+        }
+        indexes.add(index);
+        return index;
     }
 
     boolean coversRange(ColumnRange part, long timestamp) {

@@ -20,18 +20,25 @@ final class PartialLayout {
     private final int stateColumnCount;
 
     PartialLayout(ScanAggregate.Shape shape) {
-        List<AggregateCall> calls = new ArrayList<>(shape.calls());
+        this(new AggregateLayout(
+                shape.inputTypes(),
+                shape.groupColumns(),
+                shape.calls(),
+                EvaluationContext.ofTimeZone(shape.timeZone())));
+    }
+
+    PartialLayout(AggregateLayout query) {
+        List<AggregateCall> calls = new ArrayList<>(query.calls());
         if (!calls.contains(ROW_COUNT_CALL)) {
             calls.add(ROW_COUNT_CALL);
         }
-        layout = new AggregateLayout(
-                shape.inputTypes(), shape.groupColumns(), calls, EvaluationContext.ofTimeZone(shape.timeZone()));
-        rowCountColumn = countStateColumns(shape, calls.subList(0, calls.indexOf(ROW_COUNT_CALL)));
-        stateColumnCount = countStateColumns(shape, shape.calls());
+        layout = new AggregateLayout(query.inputTypes(), query.groupColumns(), calls, query.context());
+        rowCountColumn = countStateColumns(query, calls.subList(0, calls.indexOf(ROW_COUNT_CALL)));
+        stateColumnCount = countStateColumns(query, query.calls());
     }
 
-    private static int countStateColumns(ScanAggregate.Shape shape, List<AggregateCall> calls) {
-        int count = shape.groupColumns().size();
+    private static int countStateColumns(AggregateLayout query, List<AggregateCall> calls) {
+        int count = query.groupColumns().size();
         for (AggregateCall call : calls) {
             count += call.stateTypes().size();
         }

@@ -41,6 +41,19 @@ final class PartialLock {
         return isLocked;
     }
 
+    /** Runs {@code action} with the lock if that is free, and returns whether it has. */
+    boolean tryRunNow(Runnable action) {
+        if (!permit.tryAcquire()) {
+            return false;
+        }
+        try {
+            action.run();
+        } finally {
+            permit.release();
+        }
+        return true;
+    }
+
     private boolean tryAcquire(long waitMillis) {
         try {
             return permit.tryAcquire(waitMillis, TimeUnit.MILLISECONDS);

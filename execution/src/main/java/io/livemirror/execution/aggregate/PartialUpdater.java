@@ -35,9 +35,6 @@ final class PartialUpdater {
 
     private static final int MAX_UNDONE_INSERTION_COUNT = 1 << 20;
 
-    /** One for each bound of the time range. */
-    private static final int MAX_BOUND_INDEX_COUNT = 2;
-
     private final ScanAggregate aggregate;
     private final PartialLayout layout;
     private final AggregateCache.Query query;
@@ -239,7 +236,7 @@ final class PartialUpdater {
         /** Outputs the visible rows of both snapshots that pass the filter with {@code part} as its time range. */
         private boolean tryScanTimeRange(ColumnRange part, BatchSink sink) {
             List<ColumnRange> partRanges = aggregate.listRanges(part);
-            BoundIndex index = getBoundIndex(part);
+            BoundIndex index = BoundIndex.findOrBuild(previous.boundIndexes(), part, rows, firstRowId, commonEndRowId);
             for (BoundIndex.DenseRange dense : index.listUnindexedRanges(part)) {
                 history.listSpans(dense.firstRowId(), Math.min(dense.endRowId(), commonEndRowId))
                         .forEach(span -> scanSpan(span, partRanges, sink));
@@ -249,26 +246,6 @@ final class PartialUpdater {
             indexes.set(indexes.size() - 1, index.advanceBound(part.upper(), rows, commonEndRowId));
             minRowId = rowIds.length == 0 ? minRowId : Math.min(minRowId, rowIds[0]);
             return rows.tryScanRows(rowIds, partRanges, sink);
-        }
-
-        private BoundIndex getBoundIndex(ColumnRange part) {
-            List<BoundIndex> indexes = previous.boundIndexes();
-            for (BoundIndex index : indexes) {
-                if (index.coversRange(part, timestamp)) {
-                    index.extendIfBehind(rows, commonEndRowId);
-                    // The least recently used index stays first.
-                    indexes.remove(index);
-                    indexes.add(index);
-                    return index;
-                }
-            }
-            BoundIndex index = new BoundIndex(part, firstRowId);
-            index.addRows(rows, commonEndRowId);
-            if (indexes.size() == MAX_BOUND_INDEX_COUNT) {
-                indexes.removeFirst();
-            }
-            indexes.add(index);
-            return index;
         }
 
         Content addNewRows() {
@@ -305,7 +282,7 @@ final class PartialUpdater {
         }
     }
 
-    private static long countVisibleRows(List<TableHistory.Span> spans) {
+    static long countVisibleRows(List<TableHistory.Span> spans) {
         long rowCount = 0;
         for (TableHistory.Span span : spans) {
             int firstWordIndex = span.fromRow() / Long.SIZE;

@@ -99,9 +99,7 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange, Aggregate nod
         }
         AggregateLayout layout = AggregateLayout.of(node, context);
         Expression condition = scan.filter();
-        // A group keeps the first of its equal keys, such as 1.0 and 1.00, even after that row has been deleted.
-        if (!layout.getKeyTypes().stream().map(ValueOrder::getEqualityType).allMatch(ValueOrder::isIdentity)
-                || !layout.hasMergeableStates()
+        if (!hasCorrectableGroups(layout)
                 || (condition != null && ExpressionProperties.isVolatile(condition))
                 || projections.stream().flatMap(List::stream).anyMatch(ExpressionProperties::isVolatile)
                 || KeyLookups.isLookup(scan, List.of())) {
@@ -124,7 +122,13 @@ record ScanAggregate(Shape shape, @Nullable ColumnRange timeRange, Aggregate nod
         return new ScanAggregate(shape, timeRange, runningNode);
     }
 
-    private static @Nullable ColumnRange findTimeRange(ScanFilter filter, List<DataType> columnTypes) {
+    /** A group keeps the first of its equal keys, such as 1.0 and 1.00, even after that row has been deleted. */
+    static boolean hasCorrectableGroups(AggregateLayout layout) {
+        return layout.getKeyTypes().stream().map(ValueOrder::getEqualityType).allMatch(ValueOrder::isIdentity)
+                && layout.hasMergeableStates();
+    }
+
+    static @Nullable ColumnRange findTimeRange(ScanFilter filter, List<DataType> columnTypes) {
         for (ColumnRange range : filter.ranges()) {
             TypeKind kind = columnTypes.get(range.column()).kind();
             if (!range.isNegated() && (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)) {

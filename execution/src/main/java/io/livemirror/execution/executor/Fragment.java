@@ -34,8 +34,12 @@ public record Fragment(
     /** The {@code maxGroupCount} of a fragment that runs because an attempt with a limit has failed. */
     public static final long GROUP_LIMIT_EXCEEDED = -1;
 
-    /** One attempt to run a fragment on several nodes together. */
-    public record Stage(long id, List<Integer> nodeIds) {}
+    /**
+     * One attempt to run a fragment on several nodes together.
+     *
+     * @param checksShardKeys whether a cacheable aggregate over a join on shard keys starts with the streams of a check of those keys
+     */
+    public record Stage(long id, List<Integer> nodeIds, boolean checksShardKeys) {}
 
     public Fragment withStage(@Nullable Stage newStage) {
         return new Fragment(plan, broadcasts, filters, maxGroupCount, isCollected, newStage);

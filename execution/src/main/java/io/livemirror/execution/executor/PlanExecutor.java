@@ -334,6 +334,9 @@ public final class PlanExecutor {
                 && !(TopGroups.skipProjections(aggregate.input()) instanceof TableScan scan
                         && TableScans.isSelective(scan, run.scope().sources().getFirst()))) {
             result = Aggregations.tryRunOverScan(aggregate, run.scope().sources(), run.context());
+            if (result == null) {
+                result = JoinCacheExecution.tryRunAggregate(aggregate, fragment == null ? null : fragment.stage(), run);
+            }
         }
         if (result == null) {
             BlockingOperator operator = Aggregations.create(aggregate, run.context(), sinks);

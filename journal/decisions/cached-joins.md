@@ -1,0 +1,40 @@
+# Cached joins
+
+## Problem
+
+A dashboard over one table cost in proportion to the changes, but `parcel JOIN orders` scanned both tables at every refresh: about 2 s of CPU time for 140 million rows, or 80 cores for 40 dashboards.
+On a shard key it cost ten times as much as on `_source`. A shard key is only a hint, so that plan collects the whole hash table's input, shares key sets among all nodes, tests each probe row against them,
+and builds one table per node that fits no cache. A join on `_source` builds one small table per source, and its runtime filter covers only that source's keys.
+
+## Options
+
+The benchmark changes about 1.7 million row versions of the two tables a second, which is over 1% of them. The costs are estimates for 40 dashboards, except for the last.
+
+| Option | Cost | Why not |
+| --- | --- | --- |
+| Each query keeps both sides' columns by key, as a dataflow engine does | 3 GB per query | Memory |
+| Each query scans the other table with a filter of the changed keys | 4 cores, and growing with the tables | Uniform updates touch every block. |
+| Each query runs its plan for the changed keys, on their old and their new rows | 20 cores | It covers every join type, but repeats the lookups and two joins per query. |
+| **All queries of a join share a log of its changed pairs** | One lookup per change, and a filter and an aggregation per query and pair | Chosen |
+
+## Design
+
+- **The index has only row ids,** 8 bytes a slot, and serves all queries whatever columns they read. Values come from the row groups.
+- **A chunk lists pairs, not signs.** A pair is visible where both rows are, which follows from two row ids and two deletion timestamps. Any two snapshots within a chunk therefore have an exact difference, forward or backward,
+  and a pair whose rows both change counts once. No formula of three products is needed.
+- **The plan's own operators compute the change.** `JoinAggregate` moves each side's filters, projections and joins to small tables above the pairs. A single large table is the same without an index.
+- **Small tables are compared in their stored form,** so `1.5` and `1.50` differ. If they change, the sources are scanned again.
+- **A shard key is proved, not trusted.** Disjointness of sets needs all their elements, so no sketch helps. Each node keeps the source of each key of one hash partition, and a run sends the keys of new rows.
+  Keys are never removed, so the proof needs no deletions and outlasts long intervals. After a conflict it starts again from the visible rows.
+
+## Failures
+
+- **A cold start could sustain itself.** With a timeout of 10 s on overloaded cores, the first proof was cancelled again and again. It now records its progress after every 4 million rows.
+  Forty first scans that share the cores would also all end after the log has dropped their changes, so dashboards now take turns for long scans.
+- **A log that had fallen behind was taken as complete,** so its queries scanned for ever after a tenant had moved. `CachedJoinTest` found it, because it requires corrections as well as right answers.
+
+## What stands in the way
+
+- The indexes must fit in memory. At 100 million rows per GiB they do not, and such a source is scanned. That needs a persistent index by join key.
+- Nothing refreshes a join in the background, so a dashboard with an interval over 6 s scans.
+- Queries that differ in a constant each read all changed pairs. Families would divide that by five in the benchmark.
