@@ -53,7 +53,9 @@ class WorkloadCommandsTest {
     @CsvSource({
         "uncached-scan, uncached_scan_max_ms",
         "scan-comparison, duckdb_speedup_minimum",
-        "workspace, create_table_as_row_count"
+        "workspace, create_table_as_row_count",
+        "join-dashboards --clients 8, join_dashboard_rate",
+        "tenant-queries --clients 4, tenant_query_rate"
     })
     void scanScenarioReportsItsFigure(String scenario, String figureName) throws IOException {
         JsonNode report =

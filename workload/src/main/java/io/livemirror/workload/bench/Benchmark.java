@@ -121,6 +121,7 @@ public final class Benchmark {
             if (settings.createsIndexes()) {
                 createIndexes();
             }
+            AddedQueries.addClients(settings, run);
             report.putFigure("preload_rate_by_tenth", preload.listRatesByTenth());
             if (settings.scenario().hasEvent()) {
                 run.getChanges().setPeakRateFactor(ChangeMix.OVERLOAD_FACTOR);

@@ -136,7 +136,8 @@ public final class PeerBenchmark {
         for (QueryTemplate template : QueryTemplate.values()) {
             if ((template.getKind() == WorkloadKind.DEFAULT
                             && template.getRole() != QueryRole.AUDIT
-                            && template.getRole() != QueryRole.MIX)
+                            && template.getRole() != QueryRole.MIX
+                            && template.getRole() != QueryRole.ADDED)
                     || (template == QueryTemplate.CHECKSUM && peer instanceof PostgresPeer)) {
                 WorkloadQuery query = template.createQuery(0);
                 List<List<String>> rows = ResultReader.queryRows(connection, query.formatSql());

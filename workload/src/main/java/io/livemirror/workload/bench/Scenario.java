@@ -22,6 +22,10 @@ public enum Scenario {
     ANALYST_MIX,
     /** One node, which no client uses as its gateway, runs for only a quarter of the time. */
     SLOW_NODE,
+    /** Adds dashboards that join parcels to orders on their shard key, half of them also to a reference table. */
+    JOIN_DASHBOARDS,
+    /** Adds 5,000 prepared aggregates a second, each of one customer. */
+    TENANT_QUERIES,
     /** Leaves many cursors over all columns open after their first page, as SQL editors do. */
     OPEN_CURSORS,
     /** Adds dashboards that bypass the cache and refresh without a pause, so that they ask for more CPU than there is. */
@@ -74,7 +78,8 @@ public enum Scenario {
     public int getDefaultClientCount() {
         return switch (this) {
             case OPEN_CURSORS, ANALYST_MIX -> 600;
-            case WORKSPACE -> 40;
+            case WORKSPACE, JOIN_DASHBOARDS -> 40;
+            case TENANT_QUERIES -> 250;
             case DASHBOARD_OVERLOAD -> 240;
             case SCAN_SCALING -> 12;
             default -> 60;
@@ -85,7 +90,7 @@ public enum Scenario {
     public boolean needsDefaultWorkload() {
         return switch (this) {
             case LONG_SCAN, OVERLAPPING_SCANS, OPEN_CURSORS, UNCACHED_SCAN, SCAN_COMPARISON, WORKSPACE -> true;
-            case ANALYST_MIX -> true;
+            case ANALYST_MIX, JOIN_DASHBOARDS, TENANT_QUERIES -> true;
             default -> false;
         };
     }

@@ -119,6 +119,8 @@ final class ScenarioActivity {
     void evaluateRun(List<Observation> observations) {
         switch (scenario) {
             case HOT_ROWS -> evaluateGrowth(observations);
+            case JOIN_DASHBOARDS, TENANT_QUERIES ->
+                AddedQueries.evaluateLatency(scenario, observations, window, report);
             case LARGE_TRANSACTION -> evaluateBulkDelay(observations);
             case REWRITE_RACE ->
                 report.requireCondition(

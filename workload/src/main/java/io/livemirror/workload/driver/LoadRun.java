@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 
 /** One run of a workload with its queries against a cluster: schema, preload, changes, final audit and history. */
 public final class LoadRun implements AutoCloseable {
@@ -103,6 +104,12 @@ public final class LoadRun implements AutoCloseable {
                 workload.rowCount(), (Timestamps.getCurrentMicros() - beginMicros) / 1e6);
         queries.openConnections();
         return meter;
+    }
+
+    /** See {@link QueryDriver#addFreshClients}. It must precede the load. */
+    public void addFreshClients(int clientCount, int rate, BiFunction<Integer, Long, QueryDriver.Request> requests) {
+        queries.addFreshClients(endpoints, clientCount, rate, requests);
+        queries.openConnections();
     }
 
     /** See {@link QuerySession#enableResending}. */

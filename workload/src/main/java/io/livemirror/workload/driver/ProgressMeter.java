@@ -53,7 +53,10 @@ public final class ProgressMeter {
     /** Returns the rate, the lag and the latencies of answered queries, and the first error of each kind. */
     public String formatProgress() {
         StringBuilder text = new StringBuilder(formatRateAndLag());
-        for (QueryRole role : List.of(QueryRole.PROBE, QueryRole.DASHBOARD, QueryRole.ANALYST)) {
+        for (QueryRole role : List.of(QueryRole.PROBE, QueryRole.DASHBOARD, QueryRole.ANALYST, QueryRole.ADDED)) {
+            if (role == QueryRole.ADDED && listObservations(role).isEmpty()) {
+                continue;
+            }
             Distribution latency = Distribution.ofLatency(listObservations(role).stream()
                     .filter(query -> query.answer() != null)
                     .toList());

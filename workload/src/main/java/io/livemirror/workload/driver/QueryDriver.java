@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ public final class QueryDriver implements AutoCloseable {
     private static final long PROBE_PERIOD_MICROS = 100 * Timestamps.MICROS_PER_MILLI;
 
     /** A client's query with a given ordinal. */
-    private record Request(QueryTemplate template, long parameter) {}
+    public record Request(QueryTemplate template, long parameter) {}
 
     private record Client(
             QuerySession session,
@@ -158,6 +159,22 @@ public final class QueryDriver implements AutoCloseable {
                     Timestamps.MICROS_PER_SECOND,
                     1,
                     _ -> request));
+        }
+    }
+
+    /** Adds clients with a freshness limit that each send {@code rate} queries a second. {@code requests} takes a client's index and a query's ordinal. */
+    void addFreshClients(
+            ClusterEndpoints endpoints, int clientCount, int rate, BiFunction<Integer, Long, Request> requests) {
+        QuerySession.Settings settings = new QuerySession.Settings(DASHBOARD_TIMEOUT, FRESHNESS_LIMIT, true);
+        long periodMicros = Timestamps.MICROS_PER_SECOND / rate;
+        for (int index = 0; index < clientCount; index++) {
+            int clientIndex = index;
+            clients.add(new Client(
+                    new QuerySession(endpoints, index, settings),
+                    (2L * index + 1) * periodMicros / (2L * clientCount),
+                    periodMicros,
+                    1,
+                    ordinal -> requests.apply(clientIndex, ordinal)));
         }
     }
 

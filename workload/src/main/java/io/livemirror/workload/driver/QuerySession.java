@@ -134,6 +134,9 @@ public final class QuerySession implements AutoCloseable {
             }
             // The driver caches prepared statements by their text.
             try (PreparedStatement statement = getConnection().prepareStatement(query.formatSql())) {
+                for (int index = 0; index < query.listParameters().size(); index++) {
+                    statement.setLong(index + 1, query.listParameters().get(index));
+                }
                 sentMicros = Timestamps.getCurrentMicros();
                 List<List<String>> rows = fetcher.fetchRows(statement);
                 answer = ResultReader.createAnswer(query, rows, readSnapshotMicros(), sentMicros, isSampled);

@@ -26,11 +26,11 @@ public record Column(
     /** Stands for a value that an update does not carry. */
     public static final long OMITTED = Long.MIN_VALUE + 1;
 
-    static Column of(int index, String name, DataType type) {
+    public static Column of(int index, String name, DataType type) {
         return new Column(index, name, type, false, null);
     }
 
-    static Column ofText(int index, String name, TextEncoder textEncoder) {
+    public static Column ofText(int index, String name, TextEncoder textEncoder) {
         return new Column(index, name, DataType.TEXT, false, textEncoder);
     }
 

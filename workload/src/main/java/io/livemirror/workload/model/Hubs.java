@@ -11,7 +11,8 @@ public final class Hubs {
     private static final TextEncoder REGION_CODES = TextEncoder.createDecimalCode("region-", 2);
 
     /** Encodes the region of a hub id. */
-    static final TextEncoder REGIONS = (hubId, target) -> REGION_CODES.encodeText(hubId / HUBS_PER_REGION, target);
+    public static final TextEncoder REGIONS =
+            (hubId, target) -> REGION_CODES.encodeText(hubId / HUBS_PER_REGION, target);
 
     static final List<Column> COLUMNS = List.of(
             Column.of(0, "hub_id", DataType.INTEGER),

@@ -7,6 +7,8 @@ public enum QueryRole {
     ANALYST,
     /** A client of the {@code analyst-mix} scenario, which has its own limits. */
     MIX,
+    /** A scheduled client of the scenario {@code join-dashboards} or {@code tenant-queries}, which has its own limits. */
+    ADDED,
     /** Compares whole tables with the generator's. */
     AUDIT
 }

@@ -54,7 +54,10 @@ public enum QueryTemplate {
     TOP_UUID_PARCELS(QueryRole.ANALYST, WorkloadKind.LARGE),
     MIX_RANGE(QueryRole.MIX),
     MIX_JOIN(QueryRole.MIX),
-    MIX_WINDOW(QueryRole.MIX);
+    MIX_WINDOW(QueryRole.MIX),
+    JOIN_DASHBOARD(QueryRole.ADDED),
+    TENANT_ORDERS(QueryRole.ADDED),
+    TENANT_PARCELS(QueryRole.ADDED);
 
     public static final int PARAMETER_SET_COUNT = 5;
 
@@ -184,6 +187,8 @@ public enum QueryTemplate {
             case MIX_RANGE -> MixQueries.createRangeAggregate(parameter);
             case MIX_JOIN -> MixQueries.createJoin(parameter);
             case MIX_WINDOW -> MixQueries.createWindow(parameter);
+            case JOIN_DASHBOARD -> ShardJoinQuery.createDashboard(index);
+            case TENANT_ORDERS, TENANT_PARCELS -> new TenantQuery(parameter, this == TENANT_PARCELS);
             case CHECKSUM -> new ChecksumQuery(Table.values()[index]);
             case EXPORT -> new ExportQuery(index);
             case SHIPMENTS_BY_REGION ->

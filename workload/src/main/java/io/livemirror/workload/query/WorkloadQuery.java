@@ -18,6 +18,11 @@ public interface WorkloadQuery {
 
     String formatSql();
 
+    /** Returns the value of each {@code ?} in the statement. */
+    default List<Long> listParameters() {
+        return List.of();
+    }
+
     /** Reduces an answer to the totals that {@link #computeExpectedTotals} predicts. */
     long[] computeTotals(List<List<String>> rows);
 
