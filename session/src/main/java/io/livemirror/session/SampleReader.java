@@ -111,6 +111,7 @@ record SampleReader(QueryGateway gateway, long maxBytes) {
         BatchBuilder builder = new BatchBuilder(types);
         int rowCount = 0;
         long byteCount = 0;
+        long decodedBytes = 0;
         // The row count lags behind a load, so a table can be far larger than expected.
         while (rowCount <= 2 * MAX_COMPLETE_ROW_COUNT && byteCount <= maxBytes) {
             Batch batch = result.readBatch();
@@ -128,10 +129,13 @@ record SampleReader(QueryGateway gateway, long maxBytes) {
                     byteCount += content.length;
                 }
                 rowCount += merged.rowCount();
+                // The planner also keeps a code of 9 bytes for each value.
+                decodedBytes += merged.measureBytes() + 10L * merged.rowCount() * columnIds.size();
                 builder = new BatchBuilder(types);
             }
             if (batch == null) {
-                return Optional.of(new RowSample(rowCount, isComplete, columns));
+                return Optional.of(
+                        new RowSample(rowCount, isComplete, columns, decodedBytes <= maxBytes / 2 ? decodedBytes : 0));
             }
         }
         return Optional.empty();

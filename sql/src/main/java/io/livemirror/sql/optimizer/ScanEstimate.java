@@ -4,7 +4,6 @@ import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.core.vector.Vectors;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Expression.ColumnReference;
 import io.livemirror.execution.expression.Expressions;
@@ -22,7 +21,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
-import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates about the rows of a scan that pass its filter, from the table's sample where that can evaluate an expression. */
@@ -116,8 +114,8 @@ final class ScanEstimate {
 
     /** Estimates the distinct combinations of {@code values}, assuming at most {@code defaultCount} of a value about which nothing is known. */
     double estimateDistinctCount(List<Expression> values, ToDoubleFunction<Expression> defaultCount) {
-        double count = distinctCounts.computeIfAbsent(
-                values, _ -> isRepresentative() ? extrapolateDistinctCount(values, rows, rowCount) : 0);
+        double count =
+                distinctCounts.computeIfAbsent(values, _ -> isRepresentative() ? countDistinctValues(values) : 0);
         return count > 0
                 ? count
                 : Math.min(
@@ -128,6 +126,23 @@ final class ScanEstimate {
                                         getColumn(value).getDistinctCount(defaultCount.applyAsDouble(value))
                                                 * estimateRemainingFraction(value)))
                                 .reduce(1, (left, right) -> left * right));
+    }
+
+    /** The count for columns of the whole table is kept with its sample. */
+    private double countDistinctValues(List<Expression> values) {
+        DoubleSupplier counter = () -> extrapolateDistinctCount(values, rows, rowCount);
+        return sample != null
+                        && rows.length == sample.getRowCount()
+                        && rowCount == tableRowCount
+                        && scan.columns().containsAll(values)
+                ? sample.memoizeEstimate(
+                        List.of(values.stream()
+                                .map(value -> getColumnId(scan, (ColumnReference) value))
+                                .sorted()
+                                .toList()),
+                        sample,
+                        counter)
+                : counter.getAsDouble();
     }
 
     /** Returns the fraction of the pairs with {@code other} whose keys are equal, or NaN unless this table's sample has all its rows. */
@@ -162,8 +177,8 @@ final class ScanEstimate {
         }
         int[] otherRows = other.isRepresentative() ? other.rows : other.listAllRows();
         long matchCount = rows.length < otherRows.length
-                ? countMatches(codes, rows, otherCodes, otherRows)
-                : countMatches(otherCodes, otherRows, codes, rows);
+                ? SampleCounts.countMatches(codes, rows, otherCodes, otherRows)
+                : SampleCounts.countMatches(otherCodes, otherRows, codes, rows);
         double pairCount = (double) rows.length * otherRows.length;
         return matchCount > 0
                 ? (double) matchCount / pairCount
@@ -190,24 +205,6 @@ final class ScanEstimate {
                     restricted.rowCount = Math.max(1, rowCount * restricted.rows.length / rows.length);
                     return restricted;
                 });
-    }
-
-    private static long countMatches(LongVector buildCodes, int[] buildRows, LongVector probeCodes, int[] probeRows) {
-        Long2LongCounterMap counts = createCounters(buildRows.length);
-        for (int row : buildRows) {
-            if (!buildCodes.isNull(row)) {
-                counts.incrementAndGet(buildCodes.values()[row]);
-            }
-        }
-        long matchCount = 0;
-        for (int row : probeRows) {
-            matchCount += probeCodes.isNull(row) ? 0 : counts.get(probeCodes.values()[row]);
-        }
-        return matchCount;
-    }
-
-    private static Long2LongCounterMap createCounters(int rowCount) {
-        return new Long2LongCounterMap(Math.min(2 * rowCount, 1 << 15), 0.6f, 0);
     }
 
     private boolean isRepresentative() {
@@ -267,15 +264,7 @@ final class ScanEstimate {
                         hashes[index] + (codes.isNull(row) ? Long.MIN_VALUE : codes.values()[row]) + 1);
             }
         }
-        Long2LongCounterMap counts = createCounters(hashes.length);
-        // Element i counts the values that occur more than i times.
-        int[] frequencies = new int[3];
-        for (long hash : hashes) {
-            long count = counts.getAndIncrement(hash);
-            if (count < frequencies.length) {
-                frequencies[(int) count]++;
-            }
-        }
+        int[] frequencies = SampleCounts.countFrequencies(hashes);
         double onceCount = frequencies[0] - frequencies[1];
         double twiceCount = frequencies[1] - frequencies[2];
         double unseenCount = onceCount == 0 || totalCount <= hashes.length
@@ -285,19 +274,24 @@ final class ScanEstimate {
                         / (2 * twiceCount
                                 + (2 * onceCount < hashes.length ? 2 : 0)
                                 + onceCount * hashes.length / (totalCount - hashes.length));
-        return Math.min(maxCount, counts.size() + unseenCount);
+        return Math.min(maxCount, frequencies[0] + unseenCount);
     }
 
     private int[] listAllRows() {
-        return Vectors.createRange(0, sample == null ? 0 : sample.getRowCount());
+        return sample == null ? new int[0] : sample.getAllRows();
     }
 
     private int[] selectRange(LongVector codes, long minimum, long maximum) {
         int[] selected = new int[rows.length];
+        long[] values = codes.values();
         int count = 0;
         for (int row : rows) {
             selected[count] = row;
-            count += codes.values()[row] >= minimum && codes.values()[row] <= maximum && !codes.isNull(row) ? 1 : 0;
+            count += Long.compareUnsigned(values[row] - minimum, maximum - minimum) <= 0
+                            && minimum <= maximum
+                            && !codes.isNull(row)
+                    ? 1
+                    : 0;
         }
         return Arrays.copyOf(selected, count);
     }

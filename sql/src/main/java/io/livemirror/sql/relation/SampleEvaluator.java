@@ -2,7 +2,6 @@ package io.livemirror.sql.relation;
 
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.core.vector.Batch;
-import io.livemirror.core.vector.BatchCodec;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
@@ -14,7 +13,6 @@ import io.livemirror.execution.expression.ExpressionCompiler;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.operator.KeyColumns;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -37,12 +35,13 @@ public final class SampleEvaluator {
 
     private static final int FIRST_SLICE_ROW_COUNT = 4;
 
-    private static final int MAX_MEMOIZED_COUNT = 64;
+    private static final int MAX_MEMOIZED_COUNT = 256;
 
     private final RowSample sample;
     private final EvaluationContext context;
     private final Map<Expression, Optional<LongVector>> codes = new HashMap<>();
     private long evaluationNanos;
+    private int[] allRows = {};
 
     public SampleEvaluator(RowSample sample, EvaluationContext context) {
         this.sample = sample;
@@ -53,12 +52,20 @@ public final class SampleEvaluator {
         return sample.rowCount();
     }
 
+    /** Returns the indexes of all rows, which the caller must not modify. */
+    public int[] getAllRows() {
+        if (allRows.length == 0) {
+            allRows = Vectors.createRange(0, sample.rowCount());
+        }
+        return allRows;
+    }
+
     public boolean isComplete() {
         return sample.isComplete();
     }
 
     /** Returns an estimate about unfiltered columns of this sample and {@code other}, which later statements reuse. A collision only costs time. */
-    public double memoizeEstimate(List<Integer> columnIds, SampleEvaluator other, DoubleSupplier estimator) {
+    public double memoizeEstimate(List<?> columnIds, SampleEvaluator other, DoubleSupplier estimator) {
         List<Object> key = List.of(columnIds, System.identityHashCode(other.sample));
         Double estimate = sample.estimates().get(key);
         if (estimate == null) {
@@ -72,17 +79,23 @@ public final class SampleEvaluator {
 
     /** Returns each row's value if that is a long, and otherwise its hash. Returns null if the value is unknown or fails on a row. */
     public @Nullable LongVector findCodes(Expression value) {
-        return codes.computeIfAbsent(value, _ -> Optional.ofNullable(tryComputeCodes(value)))
+        return codes.computeIfAbsent(value, _ -> Optional.ofNullable(findOrComputeCodes(value)))
                 .orElse(null);
+    }
+
+    private @Nullable LongVector findOrComputeCodes(Expression value) {
+        return value instanceof Expression.ColumnReference column && sample.decodedBytes() > 0
+                ? sample.columnCodes().computeIfAbsent(column.index() - 1, _ -> tryComputeCodes(value))
+                : tryComputeCodes(value);
     }
 
     private @Nullable LongVector tryComputeCodes(Expression value) {
         int[] indexes = Expressions.findColumns(value).stream().toArray();
-        List<List<byte[]>> columns = Arrays.stream(indexes)
-                .mapToObj(index -> sample.columns().getOrDefault(index - 1, List.of()))
-                .toList();
-        if (columns.isEmpty()
-                || columns.stream().anyMatch(List::isEmpty)
+        if (indexes.length == 0
+                || Arrays.stream(indexes)
+                        .anyMatch(index -> sample.columns()
+                                .getOrDefault(index - 1, List.of())
+                                .isEmpty())
                 || ExpressionProperties.isVolatile(value)
                 || ExpressionProperties.requiresSession(value)
                 || Expressions.containsNode(
@@ -97,7 +110,7 @@ public final class SampleEvaluator {
             return tryEvaluate(
                     ExpressionCompiler.compile(folded, context),
                     value,
-                    columns,
+                    indexes,
                     startNanos + MAX_EVALUATION_NANOS - evaluationNanos);
         } catch (RuntimeException _) {
             // The query may never evaluate the row that has failed, and the context has none of a session's services.
@@ -109,13 +122,13 @@ public final class SampleEvaluator {
     }
 
     private @Nullable LongVector tryEvaluate(
-            Evaluator evaluator, Expression value, List<List<byte[]>> columns, long deadlineNanos) {
+            Evaluator evaluator, Expression value, int[] columnIndexes, long deadlineNanos) {
         long[] values = new long[sample.rowCount()];
-        boolean[] nulls = new boolean[values.length];
+        boolean[] nulls = null;
         boolean maybeSlow = Expressions.canFail(value);
         int firstRow = 0;
         for (int batchIndex = 0; firstRow < values.length; batchIndex++) {
-            Batch batch = decodeBatch(columns, batchIndex);
+            Batch batch = readBatch(columnIndexes, batchIndex);
             for (int start = 0; start < batch.rowCount(); ) {
                 if (System.nanoTime() - deadlineNanos > 0) {
                     return null;
@@ -138,6 +151,7 @@ public final class SampleEvaluator {
                         rowCount);
                 boolean[] resultNulls = result.nulls();
                 if (resultNulls != null) {
+                    nulls = nulls == null ? new boolean[values.length] : nulls;
                     System.arraycopy(resultNulls, 0, nulls, firstRow, rowCount);
                 }
                 // The first slice also loads classes.
@@ -152,9 +166,9 @@ public final class SampleEvaluator {
         return new LongVector(values, nulls);
     }
 
-    private static Batch decodeBatch(List<List<byte[]>> columns, int batchIndex) {
-        List<Batch> parts = columns.stream()
-                .map(column -> BatchCodec.decodeBatch(ByteBuffer.wrap(column.get(batchIndex))))
+    private Batch readBatch(int[] columnIndexes, int batchIndex) {
+        List<Batch> parts = Arrays.stream(columnIndexes)
+                .mapToObj(index -> sample.readBatch(index - 1, batchIndex))
                 .toList();
         return new Batch(
                 parts.stream().map(part -> part.columns()[0]).toArray(ColumnVector[]::new),
