@@ -123,9 +123,8 @@ final class FragmentCodec {
                 .forEach(filter -> parts.add(BatchCodec.encodeBatch(((KeySet) filter.values()).toBatch(), 0)));
         Fragment.Stage stage = fragment.stage();
         if (stage != null) {
-            ByteBuffer part = ByteBuffer.allocate(Long.BYTES
-                    + Integer.BYTES * stage.nodeIds().size()
-                    + (stage.checksShardKeys() ? 2 : 1));
+            ByteBuffer part = ByteBuffer.allocate(
+                    Long.BYTES + Integer.BYTES * stage.nodeIds().size() + (stage.checksShardKeys() ? 2 : 1));
             part.putLong(stage.id());
             stage.nodeIds().forEach(part::putInt);
             parts.add(part.array());

@@ -13,7 +13,9 @@ import java.util.TreeMap;
 /** A parsed jsonb value. {@link #format} gives PostgreSQL's normalized text. */
 public sealed interface JsonValue {
     /** The order of an object's keys: shorter first, then by UTF-8 bytes. */
-    Comparator<String> KEY_ORDER = (left, right) -> compareKeys(left.getBytes(UTF_8), right.getBytes(UTF_8));
+    Comparator<String> KEY_ORDER = (left, right) -> isAscii(left) && isAscii(right)
+            ? left.length() != right.length() ? left.length() - right.length() : left.compareTo(right)
+            : compareKeys(left.getBytes(UTF_8), right.getBytes(UTF_8));
 
     record JsonNull() implements JsonValue {}
 
@@ -28,10 +30,31 @@ public sealed interface JsonValue {
     /** An object. Its members iterate in {@link #KEY_ORDER}. */
     record JsonObject(Map<String, JsonValue> members) implements JsonValue {
         public JsonObject {
-            Map<String, JsonValue> sorted = new TreeMap<>(KEY_ORDER);
-            sorted.putAll(members);
-            members = Collections.unmodifiableMap(sorted);
+            if (!(members instanceof StoredJson.Members)) {
+                Map<String, JsonValue> sorted = new TreeMap<>(KEY_ORDER);
+                sorted.putAll(members);
+                members = Collections.unmodifiableMap(sorted);
+            }
         }
+    }
+
+    private static boolean isAscii(String text) {
+        int bits = 0;
+        for (int index = 0; index < text.length(); index++) {
+            bits |= text.charAt(index);
+        }
+        return bits < 0x80;
+    }
+
+    /** Returns whether {@code text} has a character that a JSON string escapes. */
+    private static boolean needsEscapes(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character < ' ' || character == '"' || character == '\\') {
+                return true;
+            }
+        }
+        return false;
     }
 
     static int compareKeys(byte[] left, byte[] right) {
@@ -40,6 +63,9 @@ public sealed interface JsonValue {
 
     /** Returns {@code text} as a JSON string literal. */
     static String quoteString(String text) {
+        if (!needsEscapes(text)) {
+            return '"' + text + '"';
+        }
         StringBuilder quoted = new StringBuilder(text.length() + 2).append('"');
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
@@ -83,6 +109,10 @@ public sealed interface JsonValue {
             case JsonBoolean(boolean value) -> text.append(value);
             case JsonNumber(Numeric value) -> text.append(value);
             case JsonString(String value) -> text.append(quoteString(value));
+            case JsonArray(List<JsonValue> elements)
+            when elements instanceof StoredJson.Container stored -> stored.appendText(text);
+            case JsonObject(Map<String, JsonValue> members)
+            when members instanceof StoredJson.Container stored -> stored.appendText(text);
             case JsonArray(List<JsonValue> elements) -> {
                 text.append('[');
                 for (JsonValue element : elements) {

@@ -69,6 +69,10 @@ public final class ExpressionCompiler {
             case OuterReference reference -> new ConstantEvaluator(() -> context.getOuterValue(reference.id()));
             case Call call -> compileCall(call);
             case Cast cast -> compileCast(cast);
+            case Comparison comparison
+            when JsonEqualityEvaluator.supportsComparison(comparison) ->
+                new JsonEqualityEvaluator(
+                        comparison.operator(), compileNode(comparison.left()), compileNode(comparison.right()));
             case Comparison comparison -> new ComparisonEvaluator(comparison, this);
             case And and -> new LogicalEvaluator(and.operands(), true, this);
             case Or or -> new LogicalEvaluator(or.operands(), false, this);

@@ -1,6 +1,7 @@
 package io.livemirror.execution.expression;
 
 import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.execution.expression.Expression.And;
 import io.livemirror.execution.expression.Expression.ArrayComparison;
 import io.livemirror.execution.expression.Expression.Call;
@@ -79,7 +80,10 @@ public final class ExpressionFormatter {
         if (value == null || value instanceof Boolean) {
             return value == null ? "NULL" : value.toString();
         }
-        String text = TextFormat.formatObject(literal.type(), value, ZoneOffset.UTC);
+        // A JSON path has no output function, and keeps the text that it was written with.
+        String text = literal.type().kind() == TypeKind.JSONPATH
+                ? (String) value
+                : TextFormat.formatObject(literal.type(), value, ZoneOffset.UTC);
         return literal.type().kind().getCategory() == 'N' ? text : "'" + text.replace("'", "''") + "'";
     }
 }

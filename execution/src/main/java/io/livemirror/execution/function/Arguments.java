@@ -7,7 +7,9 @@ import io.livemirror.core.type.JsonValue;
 import io.livemirror.core.type.NamedZone;
 import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.ShapedArray;
+import io.livemirror.core.type.StoredJson;
 import io.livemirror.core.type.TextFormat;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.execution.expression.EvaluationContext;
@@ -51,7 +53,9 @@ public final class Arguments {
         for (int index = 0; index < values.length; index++) {
             Expression argument = call.arguments().get(index);
             if (!(argument instanceof Literal)) {
-                values[index] = Values.readNullable(argument.type(), vectors[index], rowIndex);
+                values[index] = argument.type().kind() == TypeKind.JSONB && !vectors[index].isNull(rowIndex)
+                        ? Values.readSlice(vectors[index], rowIndex, StoredJson::readValue)
+                        : Values.readNullable(argument.type(), vectors[index], rowIndex);
             }
             isComplete &= values[index] != null;
         }

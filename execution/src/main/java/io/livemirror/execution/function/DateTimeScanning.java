@@ -12,13 +12,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** {@code to_date} and {@code to_timestamp} of text, with PostgreSQL's lenient treatment of separators. */
 final class DateTimeScanning {
-    private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
+
     private static final Map<String, Integer> DIGIT_COUNTS =
             Map.of("YYYY", 4, "YY", 2, "MM", 2, "DD", 2, "HH24", 2, "HH12", 2, "MI", 2, "SS", 2, "MS", 3, "US", 6);
 
@@ -26,22 +25,37 @@ final class DateTimeScanning {
     private final Map<String, Integer> fields = new HashMap<>();
     private int index;
 
-    private DateTimeScanning(Arguments row) {
-        text = row.getString(0);
-        readTokens(DateTimeTemplate.parseTemplate(row.getString(1)));
+    private DateTimeScanning(String text, List<Token> template) {
+        this.text = text;
+        readTokens(template);
     }
 
     static void register(FunctionRegistry registry) {
-        registry.addFunction("to_date(text, text) date", row -> {
-            DateTimeScanning scanning = new DateTimeScanning(row);
+        addFunction(registry, "to_date(text, text) date", (scanning, _) -> {
             scanning.resolveTime();
             return DateTimes.checkDate(scanning.resolveDate());
         });
-        registry.addFunction("to_timestamp(text, text) timestamptz", row -> {
-            DateTimeScanning scanning = new DateTimeScanning(row);
+        addFunction(registry, "to_timestamp(text, text) timestamptz", (scanning, row) -> {
             long time = scanning.resolveTime();
             return TimeZones.toUtc(DateTimes.toTimestamp(scanning.resolveDate(), time), row.getZone());
         });
+    }
+
+    private static void addFunction(
+            FunctionRegistry registry, String signature, BiFunction<DateTimeScanning, Arguments, Object> function) {
+        registry.addKernel(signature, (call, context) -> {
+            LastValueCache<String, List<Token>> templates = new LastValueCache<>(DateTimeTemplate::parseTemplate);
+            return RowKernels.fromRowFunction(
+                            row -> function.apply(
+                                    new DateTimeScanning(row.getString(0), templates.computeValue(row.getString(1))),
+                                    row),
+                            true)
+                    .createKernel(call, context);
+        });
+    }
+
+    private static boolean hasDigit(String text, int index) {
+        return index < text.length() && text.charAt(index) >= '0' && text.charAt(index) <= '9';
     }
 
     private void readTokens(List<Token> tokens) {
@@ -56,7 +70,7 @@ final class DateTimeScanning {
                 Token next = tokenIndex + 1 < tokens.size() ? tokens.get(tokenIndex + 1) : null;
                 boolean precedesDigits = next != null
                         && (next.keyword().isEmpty()
-                                ? next.text().matches("\\d.*")
+                                ? hasDigit(next.text(), 0)
                                 : DIGIT_COUNTS.containsKey(normalizeKeyword(next)));
                 readField(token, precedesDigits && !token.prefix().equals("FM"));
                 skippedCount = skipWhitespace();
@@ -123,17 +137,21 @@ final class DateTimeScanning {
         if (width == null) {
             throw LivemirrorException.createUnsupported("the template pattern " + token.text() + " in input");
         }
-        Matcher digits = INTEGER.matcher(text)
-                .region(index, hasFixedWidth ? Math.min(index + width, text.length()) : text.length());
-        if (!digits.lookingAt() || (hasFixedWidth && digits.group().length() < width)) {
+        int start = index;
+        int end = hasFixedWidth ? Math.min(start + width, text.length()) : text.length();
+        int digitStart = text.startsWith("+", start) || text.startsWith("-", start) ? start + 1 : start;
+        index = digitStart;
+        while (index < end && hasDigit(text, index)) {
+            index++;
+        }
+        int length = index - start;
+        if (index == digitStart || (hasFixedWidth && length < width)) {
             throw createInvalidValue(token.text());
         }
-        index = digits.end();
-        int length = digits.group().length();
         if (length > 9) {
             throw createOutOfRange();
         }
-        int value = Integer.parseInt(digits.group());
+        int value = Integer.parseInt(text, start, index, 10);
         switch (keyword) {
             case "MS", "US" -> setField(keyword, value * (int) Numeric.getPowerOfTen(Math.max(width - length, 0)));
             case "YY" ->

@@ -10,6 +10,7 @@ import io.livemirror.core.encoding.SubstringSearch;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.type.JsonValue;
 import io.livemirror.core.type.ShapedArray;
+import io.livemirror.core.type.StoredJson;
 import io.livemirror.core.type.Values;
 import io.livemirror.execution.function.SliceKernels.Slicer;
 import java.nio.charset.StandardCharsets;
@@ -186,7 +187,7 @@ final class JsonKernels {
                 return findField(data, start, end, quotedKey, true);
             }
             int valueStart = index + label.getLength() + 1;
-            return packSlice(valueStart, skipValue(data, valueStart, end));
+            return packSlice(valueStart, StoredJson.skipValue(data, valueStart, end));
         };
     }
 
@@ -197,9 +198,9 @@ final class JsonKernels {
         }
         int keyStart = skipWhitespace(data, start + 1);
         while (data[keyStart] == QUOTE && !(hasUniqueKeys && found != NULL_SLICE)) {
-            int keyEnd = skipString(data, keyStart, end);
+            int keyEnd = StoredJson.skipString(data, keyStart, end);
             int valueStart = skipWhitespace(data, skipWhitespace(data, keyEnd) + 1);
-            int valueEnd = skipValue(data, valueStart, end);
+            int valueEnd = StoredJson.skipValue(data, valueStart, end);
             if (Arrays.equals(data, keyStart, keyEnd, quotedKey, 0, quotedKey.length)) {
                 found = found == NULL_SLICE ? packSlice(valueStart, valueEnd) : UNDECIDED;
             }
@@ -214,38 +215,11 @@ final class JsonKernels {
         }
         int valueStart = skipWhitespace(data, start + 1);
         for (int index = 0; index < elementIndex && data[valueStart] != ']'; index++) {
-            valueStart = skipSeparator(data, skipValue(data, valueStart, end));
+            valueStart = skipSeparator(data, StoredJson.skipValue(data, valueStart, end));
         }
-        return data[valueStart] == ']' ? NULL_SLICE : packSlice(valueStart, skipValue(data, valueStart, end));
-    }
-
-    /** Returns the end of the value that begins at {@code start}, inside an object or array. */
-    private static int skipValue(byte[] data, int start, int end) {
-        int index = start;
-        if (data[start] == QUOTE) {
-            return skipString(data, start, end);
-        }
-        if (data[start] != '{' && data[start] != '[') {
-            while (data[index] > ' ' && data[index] != ',' && data[index] != '}' && data[index] != ']') {
-                index++;
-            }
-            return index;
-        }
-        int depth = 0;
-        do {
-            byte value = data[index];
-            depth += value == '{' || value == '[' ? 1 : value == '}' || value == ']' ? -1 : 0;
-            index = value == QUOTE ? skipString(data, index, end) : index + 1;
-        } while (depth > 0);
-        return index;
-    }
-
-    private static int skipString(byte[] data, int start, int end) {
-        int index = ByteArrays.findEitherByte(data, start + 1, end, QUOTE, BACKSLASH);
-        while (data[index] == BACKSLASH) {
-            index = ByteArrays.findEitherByte(data, index + 2, end, QUOTE, BACKSLASH);
-        }
-        return index + 1;
+        return data[valueStart] == ']'
+                ? NULL_SLICE
+                : packSlice(valueStart, StoredJson.skipValue(data, valueStart, end));
     }
 
     private static int skipSeparator(byte[] data, int start) {

@@ -6,11 +6,15 @@ import io.livemirror.core.type.Numeric;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
 
 /** Exponentials, logarithms and powers of numerics, correctly rounded to the scale that PostgreSQL selects. */
 final class NumericMath {
     private static final double LOG10_OF_E = 0.434294481903252;
     private static final double MAX_EXPONENT = 6000;
+    /** Up to this exponent, a {@link DoubleDouble} usually decides the rounding, twenty times faster than a series of decimals. */
+    private static final double MAX_SHORT_EXPONENT = 40;
+
     private static final int GUARD_DIGITS = 20;
     private static final int ESTIMATE_DIGITS = 8;
     /** Bounds the time of one logarithm. */
@@ -30,11 +34,16 @@ final class NumericMath {
         if (exponent >= MAX_EXPONENT) {
             throw Numeric.createOverflow();
         }
-        return round(
-                exponent <= -MAX_EXPONENT
-                        ? BigDecimal.ZERO
-                        : computeExponential(value.toBigDecimal(), createContext(weight + scale)),
-                scale);
+        DoubleDouble argument =
+                Math.abs(exponent) <= MAX_SHORT_EXPONENT ? DoubleDouble.tryConvert(value.toBigDecimal()) : null;
+        Numeric result = argument == null ? null : argument.exp().tryRound(scale);
+        return result != null
+                ? result
+                : round(
+                        exponent <= -MAX_EXPONENT
+                                ? BigDecimal.ZERO
+                                : computeExponential(value.toBigDecimal(), createContext(weight + scale)),
+                        scale);
     }
 
     static Numeric ln(Numeric value) {
@@ -42,7 +51,9 @@ final class NumericMath {
             return value;
         }
         int scale = Numeric.selectResultScale(estimateLogarithmWeight(value.toBigDecimal()), value.getScale());
-        return round(computeLogarithm(value.toBigDecimal(), createContext(scale)), scale);
+        DoubleDouble logarithm = tryComputeShortLogarithm(value.toBigDecimal());
+        Numeric result = logarithm == null ? null : logarithm.tryRound(scale);
+        return result != null ? result : round(computeLogarithm(value.toBigDecimal(), createContext(scale)), scale);
     }
 
     static Numeric log(Numeric base, Numeric value) {
@@ -114,10 +125,13 @@ final class NumericMath {
         if (weight < -Numeric.MAX_RESULT_SCALE - 2) {
             return round(BigDecimal.ZERO, Numeric.MAX_RESULT_SCALE);
         }
+        DoubleDouble shortLogarithm = isSmallInteger ? null : tryComputeShortLogarithm(base);
         if (!isSmallInteger) {
             // The scale depends on PostgreSQL's rounding when the result is close to a power of ten.
             int estimateScale = Math.max(ESTIMATE_DIGITS - estimateLogarithmWeight(base), 0);
-            BigDecimal logarithm = computeLogarithm(base, createContext(ESTIMATE_DIGITS))
+            BigDecimal logarithm = (shortLogarithm != null
+                            ? new BigDecimal(shortLogarithm.high())
+                            : computeLogarithm(base, createContext(ESTIMATE_DIGITS)))
                     .setScale(estimateScale, RoundingMode.HALF_UP);
             weight = logarithm
                             .multiply(exponent.toBigDecimal())
@@ -132,10 +146,25 @@ final class NumericMath {
                     base.pow((int) exponent.toDouble(), new MathContext(Math.max(digitCount, 0) + GUARD_DIGITS)),
                     scale);
         }
+        DoubleDouble factor = DoubleDouble.tryConvert(exponent.toBigDecimal());
+        Numeric result = shortLogarithm == null
+                        || factor == null
+                        || Math.abs(weight) > MAX_SHORT_EXPONENT * LOG10_OF_E
+                        || Math.abs(factor.high()) > MAX_SHORT_EXPONENT
+                ? null
+                : shortLogarithm.multiply(factor).exp().tryRound(scale);
+        if (result != null) {
+            return result;
+        }
         MathContext context = createContext(digitCount);
         return round(
                 computeExponential(computeLogarithm(base, context).multiply(exponent.toBigDecimal(), context), context),
                 scale);
+    }
+
+    private static @Nullable DoubleDouble tryComputeShortLogarithm(BigDecimal value) {
+        DoubleDouble argument = DoubleDouble.tryConvert(value);
+        return argument == null || Math.abs(argument.high() - 1) < 0.001 ? null : argument.ln();
     }
 
     private static Numeric checkLogarithmArgument(Numeric value) {

@@ -41,6 +41,7 @@ public final class Optimizer {
         plan = new BuildSidePushdown(allocator, estimator).pushExpressions(plan);
         plan = GroupTopNPushdown.pushLimits(new UuidKeyRewriter(allocator).rewritePlan(plan));
         plan = BarrierRemoval.removeBarriers(ConjunctOrder.orderConjuncts(plan));
-        return RedundantSorts.removeSorts(new TopNJoinPushdown(allocator, estimator).pushLimits(plan, outputs));
+        plan = RedundantSorts.removeSorts(new TopNJoinPushdown(allocator, estimator).pushLimits(plan, outputs));
+        return CrossJoinLimits.pushLimits(plan);
     }
 }
