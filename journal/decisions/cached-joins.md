@@ -36,5 +36,6 @@ The benchmark changes about 1.7 million row versions of the two tables a second,
 ## What stands in the way
 
 - The indexes must fit in memory. At 100 million rows per GiB they do not, and such a source is scanned. That needs a persistent index by join key.
-- Nothing refreshes a join in the background, so a dashboard with an interval over 6 s scans.
+- Nothing refreshes a join in the background. Storage keeps changes for a minute at most, so a dashboard with a longer interval scans.
+- Outer joins and semi-joins of two large tables use only the proof. Their rows depend on all rows of a key, which a chunk does not list.
 - Queries that differ in a constant each read all changed pairs. Families would divide that by five in the benchmark.

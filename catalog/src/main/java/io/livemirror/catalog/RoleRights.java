@@ -1,6 +1,5 @@
 package io.livemirror.catalog;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class RoleRights {
     private final Catalog catalog;
     private final RoleDefinition role;
-    private final Set<Integer> roleIds = new HashSet<>();
+    private final Set<Integer> roleIds;
     private final boolean readsOnlyActiveSources;
 
     public RoleRights(Catalog catalog, RoleDefinition role) {
@@ -22,16 +21,7 @@ public final class RoleRights {
         this.readsOnlyActiveSources = readsOnlyActiveSources;
         this.catalog = catalog;
         this.role = role;
-        roleIds.add(role.id());
-        roleIds.add(RoleDefinition.PUBLIC_ID);
-        for (int previousCount = 0; previousCount != roleIds.size(); ) {
-            previousCount = roleIds.size();
-            for (AccessControl.Membership membership : catalog.getAccess().memberships()) {
-                if (roleIds.contains(membership.memberId())) {
-                    roleIds.add(membership.groupId());
-                }
-            }
-        }
+        roleIds = MembershipClosures.findRoleIds(catalog.getAccess().memberships(), role.id());
     }
 
     /** Returns whether the role is {@code groupId}, or a direct or indirect member of it. */

@@ -50,20 +50,18 @@ record BroadcastRows(List<Map<ByteBuffer, Integer>> countsByRow, long byteCount)
             buffer.putInt(offset, -1);
             return offset + Integer.BYTES;
         }
-        switch (column) {
+        return switch (column) {
             case LongVector longs -> {
                 buffer.putInt(offset, Integer.MIN_VALUE / 2 + longs.scale());
                 buffer.putLong(offset + Integer.BYTES, longs.values()[row]);
-                return offset + Integer.BYTES + Long.BYTES;
+                yield offset + Integer.BYTES + Long.BYTES;
             }
-            case DictionaryVector coded -> {
-                return writeValue(coded.dictionary(), coded.codes()[row], buffer, offset);
-            }
+            case DictionaryVector coded -> writeValue(coded.dictionary(), coded.codes()[row], buffer, offset);
             case BytesVector bytes -> {
                 buffer.putInt(offset, bytes.lengths()[row]);
                 buffer.putBytes(offset + Integer.BYTES, bytes.data(), bytes.starts()[row], bytes.lengths()[row]);
-                return offset + Integer.BYTES + bytes.lengths()[row];
+                yield offset + Integer.BYTES + bytes.lengths()[row];
             }
-        }
+        };
     }
 }

@@ -19,6 +19,12 @@ final class CachedJoinQuery {
     private static final int MAX_INEXACT_RUN_COUNT = 4;
 
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** A run that follows another this closely is a hedge or a retry. */
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** Storage keeps changes for 6 s after a request. */
+    private static final long MAX_FREQUENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    private static final long MIN_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(12);
 
     final JoinAggregate.Shape shape;
     private final Clock clock;
@@ -30,6 +36,8 @@ final class CachedJoinQuery {
     private @Nullable BroadcastRows broadcasts;
     private int inexactRunCount;
     private long retryNanos;
+    private long lastRunNanos;
+    private long intervalNanos;
     private boolean isTooLarge;
     private boolean isClosed;
 
@@ -37,6 +45,8 @@ final class CachedJoinQuery {
     static final class Partial {
         final PartialLock lock = new PartialLock();
         volatile @Nullable Content content;
+        /** The snapshot since which storage must keep the changes until the next run, if that comes too late to ask for them itself. */
+        volatile @Nullable JoinSnapshot retainedSnapshot;
     }
 
     /**
@@ -64,10 +74,41 @@ final class CachedJoinQuery {
         this.clock = clock;
         reservation = memory.heap().createReservation();
         retryNanos = clock.getMonotonicNanos();
+        lastRunNanos = retryNanos;
     }
 
-    void recordRun(List<JoinInput> inputs) {
+    synchronized void recordRun(List<JoinInput> inputs) {
+        long nowNanos = clock.getMonotonicNanos();
+        if (nowNanos - lastRunNanos >= MIN_INTERVAL_NANOS) {
+            intervalNanos = nowNanos - lastRunNanos;
+            lastRunNanos = nowNanos;
+        }
         lastInputs = inputs;
+    }
+
+    /** Returns whether a request to keep changes can expire between two runs, although storage can keep them for that long. */
+    synchronized boolean isInfrequent() {
+        return intervalNanos > MAX_FREQUENT_INTERVAL_NANOS
+                && intervalNanos < TimeUnit.MICROSECONDS.toNanos(JoinLog.MAX_INTERVAL_MICROS);
+    }
+
+    /** Returns for how long after a run its changes are kept for the next one. */
+    synchronized long getRetentionMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(
+                Math.max(MIN_RETENTION_NANOS, isInfrequent() ? intervalNanos + intervalNanos / 2 : 0));
+    }
+
+    synchronized void renewRetention() {
+        boolean isRunExpected =
+                TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - lastRunNanos) < getRetentionMicros();
+        for (Partial partial : partialsBySourceId.values()) {
+            JoinSnapshot snapshot = partial.retainedSnapshot;
+            if (snapshot != null && isRunExpected) {
+                snapshot.requestRetention(partial, snapshot.position().timestamp());
+            } else if (snapshot != null) {
+                partial.retainedSnapshot = null;
+            }
+        }
     }
 
     /** Returns how far a time bound of {@code inputs} is from that of the last run. */

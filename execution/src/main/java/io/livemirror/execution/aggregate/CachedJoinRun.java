@@ -80,6 +80,8 @@ public final class CachedJoinRun {
             JoinSnapshot snapshot = JoinSnapshot.tryCreate(source, aggregate.inputs());
             if (snapshot != null) {
                 snapshots.add(snapshot);
+            } else {
+                isEnabled &= aggregate.isCorrectable();
             }
         }
         long rowCount = snapshots.stream()
@@ -162,6 +164,7 @@ public final class CachedJoinRun {
 
         private boolean isExact = true;
         private boolean isComplete;
+        private boolean hasTooManyChanges;
 
         SourceRun(CachedJoinQuery query, BroadcastRows broadcasts, JoinSnapshot snapshot, RowBuffer states) {
             this.query = query;
@@ -192,6 +195,7 @@ public final class CachedJoinRun {
                     && tryCorrect(previous);
             snapshot.requestRetention(partial, position.timestamp());
             recordDemand(position);
+            partial.retainedSnapshot = mayCorrect() && !hasTooManyChanges && query.isInfrequent() ? snapshot : null;
             if (previous != null && isComplete) {
                 correctedCount.incrementAndGet();
                 storeContent(previous.boundIndexes());
@@ -206,10 +210,14 @@ public final class CachedJoinRun {
             }
         }
 
+        private boolean mayCorrect() {
+            return aggregate.isCorrectable() && query.mayCorrect();
+        }
+
         private void recordDemand(Position position) {
-            if (query.mayCorrect()) {
+            if (mayCorrect()) {
                 cache.getLog(aggregate.inputs(), snapshot)
-                        .recordDemand(partial, aggregate.inputs(), position.timestamp());
+                        .recordDemand(partial, aggregate.inputs(), position.timestamp(), query.getRetentionMicros());
             }
         }
 
@@ -248,19 +256,19 @@ public final class CachedJoinRun {
             isExact = true;
             Position position = snapshot.position();
             JoinLog log = cache.getLog(aggregate.inputs(), snapshot);
-            Position logEnd = query.mayCorrect() ? log.findEndAfter(previous.position()) : null;
+            Position logEnd = mayCorrect() ? log.findEndAfter(previous.position()) : null;
             // Reading the changes that the log already has costs little.
             Position known = logEnd == null ? previous.position() : logEnd.isAfter(position) ? position : logEnd;
             long deletedCount = snapshot.countDeletedRows(known);
             long changeCount = deletedCount + position.countInsertedRows(known);
             boolean isUnchanged = changeCount == 0 && logEnd == null;
-            if (deletedCount < 0
-                    || (double) (changeCount * CHANGED_ROW_COST)
-                            > query.getScannedFraction() * (double) snapshot.estimateStoredRowCount()) {
+            hasTooManyChanges = (double) (changeCount * CHANGED_ROW_COST)
+                    > query.getScannedFraction() * (double) snapshot.estimateStoredRowCount();
+            if (deletedCount < 0 || hasTooManyChanges) {
                 return false;
             } else if (isUnchanged && previous.inputs().equals(aggregate.inputs())) {
                 return true;
-            } else if (!query.mayCorrect()) {
+            } else if (!mayCorrect()) {
                 return false;
             }
             JoinedRowReader reader = new JoinedRowReader(aggregate.inputs(), context.getEvaluationContext());

@@ -31,19 +31,19 @@ final class ChangedRows {
     static final class Columns {
         private final KeyedTable table;
         private final Map<Integer, ColumnCopier> copiersByColumnId = new ConcurrentHashMap<>();
-        private final Map<Integer, Long> useTimestampsByColumnId = new ConcurrentHashMap<>();
+        private final Map<Integer, Long> expiryTimestampsByColumnId = new ConcurrentHashMap<>();
 
         Columns(KeyedTable table) {
             this.table = table;
         }
 
-        void recordUse(List<Integer> columnIds, long timestamp) {
-            columnIds.forEach(columnId -> useTimestampsByColumnId.merge(columnId, timestamp, Math::max));
+        void recordUse(List<Integer> columnIds, long expiryTimestamp) {
+            columnIds.forEach(columnId -> expiryTimestampsByColumnId.merge(columnId, expiryTimestamp, Math::max));
         }
 
-        List<Integer> listUsedIds(long minTimestamp) {
-            useTimestampsByColumnId.values().removeIf(timestamp -> timestamp < minTimestamp);
-            return Stream.concat(table.keyColumnIds().stream(), useTimestampsByColumnId.keySet().stream())
+        List<Integer> listUsedIds(long timestamp) {
+            expiryTimestampsByColumnId.values().removeIf(expiryTimestamp -> expiryTimestamp < timestamp);
+            return Stream.concat(table.keyColumnIds().stream(), expiryTimestampsByColumnId.keySet().stream())
                     .distinct()
                     .toList();
         }

@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param changePlan the same for the rows of {@link #CHANGES_CTE_ID}, which have the output columns of all {@code inputs}
  * @param exchange the join's left exchange, if rows of different sources can match, or else null
  * @param shardKeys the tables with their shard keys if there is an {@code exchange}, or else none
+ * @param isCorrectable false for a join on a shard key whose rows depend on the absence of matches. It only runs source by source.
  */
 public record JoinAggregate(
         Aggregate node,
@@ -50,7 +51,8 @@ public record JoinAggregate(
         PlanNode scanPlan,
         PlanNode changePlan,
         @Nullable Exchange exchange,
-        List<KeyedTable> shardKeys) {
+        List<KeyedTable> shardKeys,
+        boolean isCorrectable) {
     public static final int CHANGES_CTE_ID = Integer.MAX_VALUE;
 
     private static final int MAX_COLUMN_COUNT = 128;
@@ -78,7 +80,8 @@ public record JoinAggregate(
                             node.input(),
                             replaceBase(node.input(), changes),
                             null,
-                            List.of());
+                            List.of(),
+                            true);
         }
         return tryCreate(node, (Join) base);
     }
@@ -86,7 +89,9 @@ public record JoinAggregate(
     private static @Nullable JoinAggregate tryCreate(Aggregate node, Join join) {
         PlanNode left = join.left() instanceof Exchange exchange ? exchange.input() : join.left();
         PlanNode right = join.right() instanceof Exchange exchange ? exchange.input() : join.right();
-        if (join.type() != JoinType.INNER
+        boolean isInner = join.type() == JoinType.INNER;
+        // An exchange also brings the unmatched rows with null keys together, on which a single step may rely.
+        if (!(isInner || (join.left() instanceof Exchange && node.step() == Aggregate.Step.PARTIAL))
                 || join.keys().isEmpty()
                 || !join.keys().stream().allMatch(key -> isStoredKey(join, key))) {
             return null;
@@ -119,9 +124,18 @@ public record JoinAggregate(
                 node,
                 inputs,
                 replaceBase(node.input(), localJoin),
-                replaceBase(node.input(), createPairPlan(localJoin, inputs, isSwapped)),
+                replaceBase(
+                        node.input(), isInner ? createPairPlan(localJoin, inputs, isSwapped) : removeScans(localJoin)),
                 join.left() instanceof Exchange exchange ? exchange : null,
-                shardKeys);
+                shardKeys,
+                isInner);
+    }
+
+    /** Returns the operators of a plan without its scans, whose time bounds can move, but with their tables' ids. */
+    private static PlanNode removeScans(PlanNode node) {
+        return node instanceof TableScan scan
+                ? new CteScan(scan.table().id(), PlanNodes.getOutputTypes(scan))
+                : new PlanRewriter(JoinAggregate::removeScans, UnaryOperator.identity()).rewriteNode(node);
     }
 
     private static boolean isProjectedScan(PlanNode node) {

@@ -27,9 +27,9 @@ public final class JoinCache {
     private static final int MAX_QUERY_COUNT = 1024;
     private static final long MAX_SHAPE_BYTES = 64 << 10;
     private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(2);
-    private static final long MAX_LOG_IDLE_NANOS = TimeUnit.SECONDS.toNanos(20);
-    private static final Executor EVICTION_TIMER =
-            CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS, Runnable::run);
+    private static final long MAX_LOG_IDLE_NANOS = TimeUnit.MICROSECONDS.toNanos(JoinLog.MAX_INTERVAL_MICROS);
+    private static final Executor MAINTENANCE_TIMER =
+            CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Runnable::run);
 
     private static volatile JoinCache shared =
             new JoinCache(new MemoryPool(HeapShare.QUERIES.getBytes()), Clock.SYSTEM);
@@ -46,7 +46,7 @@ public final class JoinCache {
     private final SequencedMap<CachedJoinQuery, Long> useNanosByQuery = new LinkedHashMap<>();
     private final Map<LogKey, Used<JoinLog>> logs = new HashMap<>();
     private final Map<OwnersKey, Used<ShardKeyOwners>> owners = new HashMap<>();
-    private boolean isEvictionScheduled;
+    private boolean isMaintenanceScheduled;
 
     private record LogKey(List<Long> historyIds, List<KeyedTable> tables) {}
 
@@ -55,7 +55,7 @@ public final class JoinCache {
     private record Used<T>(T value, long useNanos) {}
 
     /** The cache reserves its memory in {@code queryMemory}. */
-    public JoinCache(MemoryPool queryMemory, Clock clock) {
+    private JoinCache(MemoryPool queryMemory, Clock clock) {
         memory = JoinCacheMemory.of(queryMemory);
         this.clock = clock;
     }
@@ -93,7 +93,7 @@ public final class JoinCache {
         if (useNanosByQuery.size() > MAX_QUERY_COUNT) {
             evictOldestQuery();
         }
-        scheduleEviction();
+        scheduleMaintenance();
         return known != null || isPresumedRepeated ? query : null;
     }
 
@@ -110,31 +110,32 @@ public final class JoinCache {
     }
 
     private <K, V> V recordUse(Map<K, Used<V>> entries, K key, Supplier<V> factory) {
-        scheduleEviction();
+        scheduleMaintenance();
         return entries.compute(
                         key,
                         (_, used) -> new Used<>(used == null ? factory.get() : used.value, clock.getMonotonicNanos()))
                 .value;
     }
 
-    private void scheduleEviction() {
-        if (!isEvictionScheduled) {
-            isEvictionScheduled = true;
-            EVICTION_TIMER.execute(this::evictIdleEntries);
+    private void scheduleMaintenance() {
+        if (!isMaintenanceScheduled) {
+            isMaintenanceScheduled = true;
+            MAINTENANCE_TIMER.execute(this::maintainEntries);
         }
     }
 
-    public synchronized void evictIdleEntries() {
+    private synchronized void maintainEntries() {
         long nowNanos = clock.getMonotonicNanos();
+        useNanosByQuery.keySet().forEach(CachedJoinQuery::renewRetention);
         while (!useNanosByQuery.isEmpty()
                 && nowNanos - useNanosByQuery.firstEntry().getValue() >= MAX_IDLE_NANOS) {
             evictOldestQuery();
         }
         logs.values().removeIf(log -> nowNanos - log.useNanos >= MAX_LOG_IDLE_NANOS && log.value.tryClose());
         owners.values().removeIf(keys -> nowNanos - keys.useNanos >= MAX_IDLE_NANOS && keys.value.tryClose());
-        isEvictionScheduled = false;
+        isMaintenanceScheduled = false;
         if (!(useNanosByQuery.isEmpty() && logs.isEmpty() && owners.isEmpty())) {
-            scheduleEviction();
+            scheduleMaintenance();
         }
     }
 

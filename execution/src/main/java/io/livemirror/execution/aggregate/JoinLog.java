@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * counts once. See journal/decisions/cached-joins.md.
  */
 final class JoinLog {
-    /** As long as storage keeps deletions for a query. */
-    static final long MAX_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(6);
+    /** As long as storage keeps changes on request. */
+    static final long MAX_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(60);
 
     private static final long LOCK_TIMEOUT_MILLIS = 10_000;
     /** Building the indexes costs several scans, so a log that keeps losing them waits this long. */
@@ -46,7 +46,7 @@ final class JoinLog {
     private final JoinCacheMemory memory;
     private final int maxRowCount;
     private final PartialLock lock = new PartialLock();
-    private final Map<Object, Long> neededTimestampsByOwner = new ConcurrentHashMap<>();
+    private final Map<Object, Demand> demandsByOwner = new ConcurrentHashMap<>();
 
     // Guarded by the lock.
     private final MemoryReservation reservation;
@@ -73,6 +73,9 @@ final class JoinLog {
         }
     }
 
+    /** A query needs the changes after {@code timestamp}, unless it has not run again by {@code expiryTimestamp}. */
+    private record Demand(long timestamp, long expiryTimestamp) {}
+
     /** What turns the rows of one snapshot into those of another. A row can be in both lists, so additions must come first. */
     record Difference(List<JoinedRows> added, List<JoinedRows> removed) {}
 
@@ -89,10 +92,11 @@ final class JoinLog {
     }
 
     /** States that {@code owner} will next need the columns of {@code inputs} for the changes after {@code timestamp}. */
-    void recordDemand(Object owner, List<JoinInput> inputs, long timestamp) {
-        neededTimestampsByOwner.put(owner, timestamp);
+    void recordDemand(Object owner, List<JoinInput> inputs, long timestamp, long durationMicros) {
+        demandsByOwner.put(owner, new Demand(timestamp, timestamp + durationMicros));
+        demandsByOwner.values().removeIf(demand -> demand.expiryTimestamp < timestamp);
         for (int table = 0; table < inputs.size(); table++) {
-            columns.get(table).recordUse(inputs.get(table).scan().columnIds(), timestamp);
+            columns.get(table).recordUse(inputs.get(table).scan().columnIds(), timestamp + durationMicros);
         }
     }
 
@@ -330,7 +334,7 @@ final class JoinLog {
             // A query that needs a column which is not loaded here tries again.
             boolean _ = rows.getLast()
                     .tryLoadColumns(
-                            columns.get(table).listUsedIds(snapshot.position().timestamp() - MAX_INTERVAL_MICROS),
+                            columns.get(table).listUsedIds(snapshot.position().timestamp()),
                             snapshot.histories().get(table));
         }
         return tables.size() == 1
@@ -357,8 +361,9 @@ final class JoinLog {
 
     /** Evicts what every query has passed, and then the oldest chunks for which there is no memory. */
     private void evictChunks(long timestamp) {
-        neededTimestampsByOwner.values().removeIf(needed -> needed < timestamp - 2 * MAX_INTERVAL_MICROS);
-        long neededTimestamp = neededTimestampsByOwner.values().stream().reduce(timestamp, Math::min);
+
+        long neededTimestamp =
+                demandsByOwner.values().stream().mapToLong(Demand::timestamp).reduce(timestamp, Math::min);
         long byteCount = chunks.stream().mapToLong(Chunk::byteCount).sum();
         while (!chunks.isEmpty()
                 && (chunks.getFirst().end.timestamp() + REORDERING_MICROS <= neededTimestamp

@@ -1,6 +1,12 @@
 package io.livemirror.execution.executor;
 
+import io.livemirror.core.Thresholds;
+import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.Values;
 import io.livemirror.execution.exchange.ExchangePeers;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.execution.expression.Expressions;
 import io.livemirror.execution.operator.BatchSink;
 import io.livemirror.execution.operator.SinkPool;
 import io.livemirror.execution.operator.join.ExchangeJoin;
@@ -12,10 +18,15 @@ import io.livemirror.execution.plan.PlanNode.Exchange;
 import io.livemirror.execution.plan.PlanNode.Filter;
 import io.livemirror.execution.plan.PlanNode.Join;
 import io.livemirror.execution.plan.PlanNode.Project;
+import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.execution.scan.TableScans;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -23,6 +34,10 @@ import java.util.function.Supplier;
  * one source's keys and tend to fit a core's cache.
  */
 final class JoinExecution {
+    /** With fewer sources, the lookup costs as much as their joins. */
+    private static final int MIN_SEARCHED_SOURCE_COUNT =
+            (int) Thresholds.chooseValue("JoinExecution.MIN_SEARCHED_SOURCE_COUNT", 4, 1, 2);
+
     private JoinExecution() {}
 
     static void executeJoin(Join node, NodeRun run) {
@@ -51,13 +66,39 @@ final class JoinExecution {
         IdentityHashMap<Join, HashJoin> sharedJoins = new IdentityHashMap<>();
         buildSharedJoins(node.left(), run, sharedJoins);
         buildSharedJoins(node.right(), run, sharedJoins);
-        List<PinnedSource> sources = run.scope().sources();
+        List<PinnedSource> sources = findMatchingSources(node, run);
         SinkPool pool = new SinkPool(run.sinks());
         run.context()
                 .runInParallel(
                         sources.size(),
                         index -> joinInputs(node, run, run.scope().withSource(sources.get(index), sharedJoins), pool));
         pool.finishSinks(run.context());
+    }
+
+    /** If an index finds the hash table's few rows, one lookup in all sources tells which of them need a join at all. */
+    private static List<PinnedSource> findMatchingSources(Join node, NodeRun run) {
+        List<PinnedSource> sources = run.scope().sources();
+        if (sources.size() < MIN_SEARCHED_SOURCE_COUNT
+                || !node.type().dropsUnmatchedLeft()
+                || !(TopGroups.skipProjections(node.right()) instanceof TableScan unbound)) {
+            return sources;
+        }
+        TableScan scan = run.scope().bindNode(unbound, TableScan.class);
+        Expression filter = scan.filter();
+        if (filter == null
+                || ExpressionProperties.isVolatile(filter)
+                || !TableScans.isSelective(scan, sources.getFirst())) {
+            return sources;
+        }
+        List<Integer> columnIds = new ArrayList<>(scan.columnIds());
+        columnIds.addFirst(TableScan.SOURCE_COLUMN_ID);
+        Set<String> names = ConcurrentHashMap.newKeySet();
+        run.getInput(new TableScan(scan.table(), columnIds, 1, Expressions.remapColumns(filter, column -> column + 1)))
+                .produceRows(List.of(), () -> batch -> {
+                    // A batch has the rows of one row group.
+                    names.add((String) Values.read(DataType.TEXT, batch.columns()[0], 0));
+                });
+        return sources.stream().filter(source -> names.contains(source.name())).toList();
     }
 
     /** Builds the table of each broadcast join below {@code node} once, instead of once per source. */

@@ -28,7 +28,7 @@ record JsonEqualityEvaluator(ComparisonOperator operator, Evaluator leftEvaluato
         for (int row = 0; row < rowCount; row++) {
             int leftStart = left.starts()[row];
             int rightStart = right.starts()[row];
-            boolean isEqual = left.isNull(row) || right.isNull(row)
+            boolean isEqual = (left.isNull(row) || right.isNull(row))
                     ? left.isNull(row) == right.isNull(row)
                     : StoredJson.areEqual(
                             left.data(),

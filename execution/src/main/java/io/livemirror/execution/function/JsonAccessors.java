@@ -14,6 +14,7 @@ import io.livemirror.execution.expression.Expression.ColumnReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -52,10 +53,14 @@ final class JsonAccessors {
             Function<String, @Nullable Object> converter) {
         Function<@Nullable String, @Nullable Object> finisher = part -> part == null ? null : converter.apply(part);
         boolean isBinary = type.equals("jsonb");
-        addTextFunction(
-                registry,
-                "->%s(%s, text) %s".formatted(operatorSuffix, type, resultType),
-                row -> finisher.apply(findField(getText(row), row.getString(1))));
+        String fieldSignature = "->%s(%s, text) %s".formatted(operatorSuffix, type, resultType);
+        if (isBinary) {
+            registry.addFunction(
+                    fieldSignature,
+                    row -> finisher.apply(formatPart(findStoredPart(row.getJson(0), row.getString(1), false))));
+        } else {
+            addTextFunction(registry, fieldSignature, row -> finisher.apply(findField(getText(row), row.getString(1))));
+        }
         addTextFunction(registry, "->%s(%s, int4) %s".formatted(operatorSuffix, type, resultType), row -> {
             String json = getText(row);
             // PostgreSQL stores a jsonb scalar as an array of one element.
@@ -63,15 +68,20 @@ final class JsonAccessors {
                     isBinary && !json.startsWith("[") && !json.startsWith("{") ? "[" + json + "]" : json,
                     row.getInt(1)));
         });
-        addTextFunction(
-                registry,
-                "#>%s(%s, text[]) %s".formatted(operatorSuffix, type, resultType),
-                row -> finisher.apply(findPath(getText(row), row.getArray(1))));
-        addTextFunction(
-                registry,
-                "%1$s_extract_path%2$s(%1$s, text...) %3$s".formatted(type, nameSuffix, resultType),
-                row -> finisher.apply(
-                        findPath(getText(row), Arrays.asList(row.getValues()).subList(1, row.getCount()))));
+        Map.<String, Function<Arguments, List<?>>>of(
+                        "#>%s(%s, text[]) %s".formatted(operatorSuffix, type, resultType),
+                        row -> row.getArray(1),
+                        "%1$s_extract_path%2$s(%1$s, text...) %3$s".formatted(type, nameSuffix, resultType),
+                        row -> Arrays.asList(row.getValues()).subList(1, row.getCount()))
+                .forEach((signature, path) -> {
+                    if (isBinary) {
+                        registry.addFunction(
+                                signature, row -> finisher.apply(findStoredPath(row.getJson(0), path.apply(row))));
+                    } else {
+                        addTextFunction(
+                                registry, signature, row -> finisher.apply(findPath(getText(row), path.apply(row))));
+                    }
+                });
         registry.addSetReturningFunction(
                 "%1$s_array_elements%2$s(%1$s) value:%3$s".formatted(type, nameSuffix, resultType),
                 row -> Values.mapElements(
@@ -148,6 +158,28 @@ final class JsonAccessors {
     /** Returns the array index that a path element stands for, or null. */
     static @Nullable Integer parseIndex(String step) {
         return ARRAY_INDEX.matcher(step).matches() ? Integer.valueOf(step.strip()) : null;
+    }
+
+    private static @Nullable String findStoredPath(JsonValue json, List<?> path) {
+        JsonValue part = json;
+        for (int index = 0; index < path.size() && part != null; index++) {
+            part = path.get(index) instanceof String step ? findStoredPart(part, step, true) : null;
+        }
+        return formatPart(part);
+    }
+
+    private static @Nullable JsonValue findStoredPart(JsonValue json, String step, boolean allowsIndex) {
+        if (json instanceof JsonValue.JsonArray(List<JsonValue> elements) && allowsIndex) {
+            Integer index = parseIndex(step);
+            return index == null || index < -elements.size() || index >= elements.size()
+                    ? null
+                    : elements.get(Math.floorMod(index, elements.size()));
+        }
+        return json instanceof JsonValue.JsonObject object ? object.members().get(step) : null;
+    }
+
+    private static @Nullable String formatPart(@Nullable JsonValue part) {
+        return part == null ? null : part.format();
     }
 
     /** With duplicate keys, the last value that has the whole path counts. */

@@ -15,7 +15,7 @@ import org.agrona.collections.Long2LongHashMap;
 /**
  * Parcels joined to their orders on the shard key, by a column of each. The selected parcels bound its row counts.
  *
- * @param parcelKey a column of {@code parcel}, or {@link #REGION}, which also joins the reference table {@code hub}
+ * @param parcelKey a column of the parcel table, or {@link #REGION}, which also joins the reference table {@code hub}
  */
 record ShardJoinQuery(Selection orders, Selection parcels, Column orderKey, GroupKey parcelKey)
         implements WorkloadQuery {
