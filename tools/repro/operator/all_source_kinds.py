@@ -17,7 +17,7 @@ from secure_cluster import SecureCluster
 
 import mysql_source
 from cluster import LAUNCHER, encode_heartbeat, get_micros, require, wait_until
-from debezium_source import COMMON_SETTINGS, Case, KafkaServers, read_manual_settings
+from debezium_source import Case, KafkaServers
 from fault_cluster import DIGEST_QUERY, log_event
 from pgwire import Result, Row, SqlError, parse_timestamp
 from postgres_source import Database, Server, repeat_action
@@ -67,10 +67,8 @@ class FeatureCluster(SecureCluster):
 
 
 class Workload:
-    """earlier_launcher is that of release 0.5.0, whose manual then gives Debezium's settings."""
-
-    def __init__(self, cluster: FeatureCluster, exit_stack: ExitStack, earlier_launcher: str | None) -> None:
-        self.cluster, self.exit_stack, self.earlier_launcher = cluster, exit_stack, earlier_launcher
+    def __init__(self, cluster: FeatureCluster, exit_stack: ExitStack) -> None:
+        self.cluster, self.exit_stack = cluster, exit_stack
         self.databases: dict = {}
         self.kafka_cases: list[Case] = []
         self.write_lock, self.write_ids = threading.Lock(), itertools.count(1)
@@ -103,28 +101,12 @@ class Workload:
         postgres, mysql = self.kafka_cases = [Case(name, parent, self.kafka, self.exit_stack, True) for name in ("kafka_postgres", "kafka_mysql")]
         postgres.create_postgres(*ACCOUNT_DEFINITIONS)
         mysql.create_mysql(*ACCOUNT_DEFINITIONS)
-        self.current_settings = {case.name: case.settings | {"heartbeat.interval.ms": 100 if case is postgres else None} for case in self.kafka_cases}
-        if self.earlier_launcher:
-            page = (Path(self.earlier_launcher).parents[1] / "docs/kafka.md").read_text().replace("\\\n", "")
-            for case, product_name in ((postgres, "PostgreSQL"), (mysql, "MySQL")):
-                case.settings |= {key: None for key in read_manual_settings(product_name, case.name)
-                                  if key not in COMMON_SETTINGS and not re.search("handling|unknown|adjuster", key)}
-            postgres.settings |= {"heartbeat.interval.ms": 100, "heartbeat.action.query": re.findall("heartbeat.action.query=(.*)", page)[0]}
         for case in self.kafka_cases:
             self.databases[case.name] = case.database
             case.start_connector()
             case.wait_for_stream()
             url = self.kafka.format_url(case.name)
-            self.cluster.execute_sql(1, f"CREATE SOURCE {case.name} FROM KAFKA '{url.split('?')[0] if self.earlier_launcher else url}' {case.format_source_options(bool(self.earlier_launcher))}")
-
-    def upgrade_kafka_sources(self, cluster: FeatureCluster) -> None:
-        """Perform the steps that CHANGELOG.md lists for a Kafka source of release 0.5.0."""
-        for case in self.kafka_cases:
-            cluster.execute_sql(cluster.node_ids[0], f"ALTER SOURCE {case.name} CONNECTION '{self.kafka.format_url(case.name)}'")
-            if case.settings != self.current_settings[case.name]:
-                case.start_connector(self.current_settings[case.name])
-                case.wait_for_stream()
-                case.take_new_snapshot()
+            self.cluster.execute_sql(1, f"CREATE SOURCE {case.name} FROM KAFKA '{url}' {case.format_source_options(False)}")
 
     def start_workload(self, has_kafka: bool = True) -> None:
         for source in self.cluster.start_cluster(source_count=1):
@@ -257,8 +239,6 @@ class Workload:
             source.cluster = restored
             source.restart_sender(parse_next_sequences(output)["shard_1"])
             source.ingest.send(encode_heartbeat(source.advance_clock()))
-            if backup.launcher != LAUNCHER:
-                self.upgrade_kafka_sources(restored)
             for name in self.databases:
                 restored.execute_sql(1, f"ALTER SOURCE {name} RESUME")
             self.compare_rows(restored)

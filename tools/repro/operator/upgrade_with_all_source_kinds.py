@@ -31,7 +31,7 @@ def main() -> tuple[bool, str]:
         if OPTIONS.s3:
             cluster.enable_s3(WORKER_ID)
         cluster.launcher = cluster_module.LAUNCHER = first_launcher
-        workload = Workload(cluster, exit_stack, None)
+        workload = Workload(cluster, exit_stack)
         workload.start_workload()
         workload.create_snapshot("before_upgrade")
         workload.check_cluster()

@@ -174,7 +174,7 @@ class ResourceGroupTest extends ServerTestBase {
     void preemptedQueryChangesASettingOnce() throws Exception {
         try (WireClient ana = server.connect("ana")) {
             ana.queryRows("SET a.b = '1'");
-            assertThat(preemptAfterEffect(ana, "set_config('a.b', current_setting('a.b') || 'x', false)"))
+            assertThat(preemptAfterEffect(ana, "set_config('a.b', current_setting('a.b') || 'x', false)", 2))
                     .anyMatch(reply -> reply.endsWith("1x|45000000"));
             assertThat(ana.queryRows("SHOW a.b")).containsExactly("1x");
         }
@@ -184,17 +184,18 @@ class ResourceGroupTest extends ServerTestBase {
     void preemptedQueryDoesNotRepeatASignal() throws Exception {
         try (WireClient ana = server.connect("ana");
                 WireClient other = server.connect("ana")) {
-            assertThat(preemptAfterEffect(ana, "pg_cancel_backend(%d)".formatted(other.getProcessId())))
+            // Only the preemption ends this statement.
+assertThat(preemptAfterEffect(ana, "pg_cancel_backend(%d)".formatted(other.getProcessId()), 600))
                     .anyMatch(reply -> reply.contains("55000") && reply.contains("has signalled a session"));
         }
     }
 
-    private List<String> preemptAfterEffect(WireClient ana, String effect) throws Exception {
+    private List<String> preemptAfterEffect(WireClient ana, String effect, int sleepSeconds) throws Exception {
         client.queryRows("ALTER ROLE ana RESOURCE GROUP default");
         ana.sendMessage(
                 'Q',
-                "SELECT effect, length(repeat('x', n) || pg_sleep(2)::text) FROM (SELECT %s AS effect) e, generate_series(45000000, 45000000) n"
-                        .formatted(effect));
+                "SELECT effect, length(repeat('x', n) || pg_sleep(%d)::text) FROM (SELECT %s AS effect) e, generate_series(45000000, 45000000) n"
+                        .formatted(sleepSeconds, effect));
         while (server.queries.getReservedMemoryBytes() < 160 << 20) {
             Thread.sleep(5);
         }
