@@ -185,7 +185,7 @@ class ResourceGroupTest extends ServerTestBase {
         try (WireClient ana = server.connect("ana");
                 WireClient other = server.connect("ana")) {
             // Only the preemption ends this statement.
-assertThat(preemptAfterEffect(ana, "pg_cancel_backend(%d)".formatted(other.getProcessId()), 600))
+            assertThat(preemptAfterEffect(ana, "pg_cancel_backend(%d)".formatted(other.getProcessId()), 600))
                     .anyMatch(reply -> reply.contains("55000") && reply.contains("has signalled a session"));
         }
     }
