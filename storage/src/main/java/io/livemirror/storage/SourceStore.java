@@ -147,6 +147,9 @@ public interface SourceStore extends AutoCloseable {
      */
     boolean hasUnreadableTable();
 
+    /** Lets data files have records, which release 0.6.0 cannot read. Thread-safe. */
+    void enableFeatureLevel5();
+
     /** Reports damage that was found without this store. Thread-safe. */
     void recordDamage(UnreadableFileException error);
 

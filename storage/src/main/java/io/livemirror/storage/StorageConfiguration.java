@@ -32,6 +32,11 @@ public record StorageConfiguration(
         }
     }
 
+    /** Returns the fewest rows of a file with records. A smaller one is cheap to load, and is soon merged. */
+    public int getMinRecordRowCount() {
+        return maxBufferRowCount / 16;
+    }
+
     public static StorageConfiguration createDefault(Path spillDirectory, long memoryLimitBytes) {
         // A hundred busy tables then keep their recent keys in under half of the budget.
         int indexRunRowCount = Math.clamp(memoryLimitBytes / 10_000, 1 << 14, 1 << 20);

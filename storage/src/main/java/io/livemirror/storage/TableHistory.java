@@ -78,6 +78,6 @@ public interface TableHistory {
      */
     void requestRetention(Object owner, long timestamp);
 
-    /** States that a cached aggregate reads {@code columnIds} of the deleted rows. If memory cannot keep them, files get row copies. */
+    /** States that a cached aggregate reads {@code columnIds} of the deleted rows. If memory cannot keep them, they are read from records. */
     default void requestRowCopies(List<Integer> columnIds) {}
 }

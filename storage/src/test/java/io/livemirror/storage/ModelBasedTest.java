@@ -2,6 +2,9 @@ package io.livemirror.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.core.encoding.VectorBuffer;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
@@ -15,14 +18,20 @@ import io.livemirror.storage.fixture.SnapshotReader;
 import io.livemirror.storage.fixture.TestReplica;
 import io.livemirror.storage.fixture.TestSource;
 import io.livemirror.storage.memory.MemoryUsage;
+import io.livemirror.storage.rowgroup.FileData;
+import io.livemirror.storage.rowgroup.RowGroup;
+import io.livemirror.storage.snapshot.Pin;
+import io.livemirror.storage.snapshot.TableVersion;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +60,8 @@ class ModelBasedTest {
     private boolean truncatesOften;
 
     private int keyHashBits = 5;
+    private boolean hasWideText;
+    private int recordFileCount;
 
     private record HeldPin(SnapshotPin pin, List<TableSchema> schemas) {}
 
@@ -64,6 +75,7 @@ class ModelBasedTest {
         random = new Random(seed);
         changes = new RandomChanges(source, random);
         changes.truncatesOften = truncatesOften;
+        changes.hasWideText = hasWideText;
         for (int index = 0; index < 2; index++) {
             replicas.add(new TestReplica(source, createConfiguration(index), objectStore, clock));
         }
@@ -101,6 +113,17 @@ class ModelBasedTest {
         matchesOracleAtEveryReadableSnapshot(seed);
     }
 
+    /** Each store learns feature level 5 at another time, so files with and without records are merged and adopted. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void matchesOracleWithRecords(long seed) {
+        hasWideText = true;
+        keyHashBits = seed % 2 == 0 ? 5 : 10;
+        prefetchDistance = seed % 3 == 0 ? 0 : 40;
+        matchesOracleAtEveryReadableSnapshot(seed);
+        assertThat(recordFileCount).isPositive();
+    }
+
     private StorageConfiguration createConfiguration(int index) {
         long memoryLimitBytes = random.nextBoolean() ? 64 << 20 : 20_000 + random.nextInt(150_000);
         return new StorageConfiguration(
@@ -116,6 +139,9 @@ class ModelBasedTest {
 
     private void runStep(TestReplica replica) {
 
+        if (hasWideText && random.nextInt(50) == 0) {
+            replica.getStore().enableFeatureLevel5();
+        }
         int choice = random.nextInt(1000);
         if (choice < 150) {
             changes.writeTransaction();
@@ -184,6 +210,9 @@ class ModelBasedTest {
             source.assertSnapshot(held.pin, schema);
             assertKeyLookup(held.pin, schema);
             assertDeletedRows(store, held.pin, schema.id());
+            if (hasWideText) {
+                assertRecords(held.pin, schema);
+            }
             if (pins.size() < 6 && random.nextBoolean()) {
                 pins.add(held);
             } else {
@@ -245,6 +274,47 @@ class ModelBasedTest {
                     .isEqualTo(diedRowIds);
             assertThat(after.tryVisitRows(diedRowIds, (_, _) -> true)).isTrue();
         }
+    }
+
+    /** The values that the aggregate cache gets for a row id, from records or captured by a prefetch, are those of the columns. */
+    private void assertRecords(SnapshotPin pin, TableSchema schema) {
+        if (!(pin instanceof Pin storagePin) || storagePin.findTable(schema.id()) == null) {
+            return;
+        }
+        TableVersion table = storagePin.findTable(schema.id());
+        table.changes()
+                .getRowCopyDemand()
+                .recordAdoptedCopy(List.of(schema.columns().getLast().id()));
+        for (RowGroup group : table.groups().findOverlapping(0, Long.MAX_VALUE)) {
+            recordFileCount += group.getData() instanceof FileData file && file.hasOwnRecords() ? 1 : 0;
+        }
+        TableHistory history = pin.findHistory(schema.id());
+        for (TableHistory.Span span : history.listSpans(history.getFloorRowId(), history.getEndRowId())) {
+            int[] rowIndexes = IntStream.range(span.fromRow(), span.toRow()).toArray();
+            try (RowGroupReader columns = span.view().openReader()) {
+                history.tryVisitRows(
+                        Arrays.stream(rowIndexes).mapToLong(span.rowIds()).toArray(), (records, visitedIndexes) -> {
+                            for (ColumnSchema column : schema.columns()) {
+                                assertThat(readValues(records, column, visitedIndexes))
+                                        .isEqualTo(readValues(columns, column, visitedIndexes));
+                            }
+                            return true;
+                        });
+            }
+        }
+    }
+
+    private static List<Object> readValues(RowGroupReader reader, ColumnSchema column, int[] rowIndexes) {
+        EncodedColumn stored = reader.findColumn(column.id());
+        if (stored == null) {
+            return List.of();
+        }
+        VectorBuffer buffer = new VectorBuffer(stored.getType());
+        stored.gather(rowIndexes, 0, rowIndexes.length, buffer);
+        return IntStream.range(0, rowIndexes.length)
+                .mapToObj(index -> Values.readNullable(stored.getType(), buffer.toVector(), index))
+                .map(value -> value instanceof byte[] bytes ? Arrays.toString(bytes) : value)
+                .toList();
     }
 
     private void assertFinalState() {

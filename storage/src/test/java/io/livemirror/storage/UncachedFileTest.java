@@ -77,16 +77,6 @@ class UncachedFileTest {
     }
 
     @Test
-    void pageOfARowCopyStaysInThePoolFromItsSecondUse() {
-        scanAndRequestCopies(3);
-        BufferPool pool = pair.uploader.engine.getBufferPool();
-        pool.evictAllBuffers();
-        assertThat(readDeletedRows()).isZero();
-        assertThat(readDeletedRows()).isPositive();
-        assertThat(readDeletedRows()).isZero();
-    }
-
-    @Test
     void damagedRowCopyIsIgnoredAndWrittenAgain() throws IOException {
         scanAndRequestCopies(3);
         for (Path copy : Disk.LOCAL.listFiles(directory.resolve("uploader"))) {
@@ -113,10 +103,10 @@ class UncachedFileTest {
         return readDeletedRows() == 0;
     }
 
-    /** Asserts the amounts of the deleted rows, whose ids are their keys. Returns the bytes that this has loaded into the pool. */
+    /** Asserts the amounts of the deleted rows, whose ids are their keys. Returns the bytes of columns that this has loaded into the pool. */
     private long readDeletedRows() {
         BufferPool pool = pair.uploader.engine.getBufferPool();
-        long loadedBytes = pool.getLoadedBytes();
+        long loadedBytes = pool.getLoadedBytes() - pool.getUsedBytes(BufferPool.Region.RESERVED);
         VectorBuffer amounts = new VectorBuffer(DataType.ofNumeric(9, 1));
         try (SnapshotPin pin = pair.pinSnapshot(pair.uploader, pair.getWatermark())) {
             TableHistory history = pin.findHistory(TABLE_ID);
@@ -129,6 +119,6 @@ class UncachedFileTest {
         assertThat(((LongVector) amounts.toVector()).values())
                 .startsWith(
                         Arrays.stream(DELETED_KEYS).map(key -> key % 1000 * 10).toArray());
-        return pool.getLoadedBytes() - loadedBytes;
+        return pool.getLoadedBytes() - pool.getUsedBytes(BufferPool.Region.RESERVED) - loadedBytes;
     }
 }

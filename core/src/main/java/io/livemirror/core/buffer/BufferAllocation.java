@@ -6,13 +6,13 @@ import java.lang.foreign.MemorySegment;
 public final class BufferAllocation implements AutoCloseable {
     private final PoolSegment segment;
     private final MemorySegment memory;
-    private final boolean isIndex;
+    private final BufferPool.Region region;
     private final int loadScore;
 
-    BufferAllocation(PoolSegment segment, MemorySegment memory, boolean isIndex, int loadScore) {
+    BufferAllocation(PoolSegment segment, MemorySegment memory, BufferPool.Region region, int loadScore) {
         this.segment = segment;
         this.memory = memory;
-        this.isIndex = isIndex;
+        this.region = region;
         this.loadScore = loadScore;
     }
 
@@ -41,7 +41,7 @@ public final class BufferAllocation implements AutoCloseable {
 
     private void addEntry(BufferTable table, int index, MemorySegment buffer) {
         table.addScore(index, loadScore);
-        segment.addEntry(table, index, buffer, isIndex);
+        segment.addEntry(table, index, buffer, region);
     }
 
     @Override

@@ -26,13 +26,23 @@ import org.jspecify.annotations.Nullable;
  * the one with the lowest scores in a sample. A query's block becomes resident only if its score is clearly above those, and
  * otherwise passes through the transient segments. So a loop that exceeds the pool keeps one part resident and reads only the
  * rest; see journal/decisions/buffer-replacement.md.
+ *
+ * <p>The pages that every key lookup needs are in segments of their own, which no other buffer displaces while they are in use. So
+ * queries that lack memory slow down, and replay does not; see journal/decisions/reserved-pages.md.
  */
 public final class BufferPool {
     /** A read of a larger block costs more than reading single values of it. */
     public static final int SMALL_BUFFER_BYTES = 40 << 10;
 
-    /** Is added to the scores of index pages while they take less than {@link #PROTECTED_INDEX_SHARE}. */
-    static final int PROTECTED_INDEX_TICKS = 1 << 24;
+    /** Is added to the scores of index pages while they and the reserved ones take less than {@link #PROTECTED_INDEX_SHARE}. */
+    private static final int PROTECTED_INDEX_TICKS = 1 << 24;
+
+    /** Is added to the scores of reserved pages up to {@link #RESERVED_SHARE}, which keeps them for five minutes after their last use. */
+    private static final int RESERVED_TICKS = 38 * HALF_LIFE_TICKS;
+
+    private static final double RESERVED_SHARE = 0.85;
+    /** Beyond this share, the reserved pages leave too little for the blocks that dashboards and replay use. */
+    private static final double SCARCE_SHARE = 0.5;
 
     private static final double PROTECTED_INDEX_SHARE = 1.0 / 3;
 
@@ -89,11 +99,18 @@ public final class BufferPool {
     private volatile int admissionTick;
 
     public enum Region {
-        /** The pages of index runs and row id maps. */
+        /** The filters and directories of index runs, row id maps, and the indexes of records. */
+        RESERVED,
+        /** The entries of index runs. */
         INDEX,
         COLUMNS,
         /** The blocks of rewrites, and those that have not been admitted. They are evicted in the order of their reads. */
-        TRANSIENT
+        TRANSIENT;
+
+        /** Pages are read without a pin, and are counted singly. */
+        boolean hasPages() {
+            return this == RESERVED || this == INDEX;
+        }
     }
 
     /** The kinds of access to a buffer, with the base-2 logarithm of their weights. */
@@ -158,7 +175,7 @@ public final class BufferPool {
                 Long.highestOneBit(maxBytes / TARGET_SEGMENT_COUNT), MIN_SEGMENT_BYTES, NativeMemory.HUGE_PAGE_BYTES);
         queues = new SegmentQueues(segmentBytes, Math.max(maxBytes, MIN_SEGMENT_COUNT * segmentBytes));
         for (Region region : Region.values()) {
-            boolean isStriped = region != Region.INDEX && segmentBytes >= MIN_STRIPED_SEGMENT_BYTES;
+            boolean isStriped = !region.hasPages() && segmentBytes >= MIN_STRIPED_SEGMENT_BYTES;
             states.put(region, new RegionState(isStriped ? COLUMN_APPENDER_COUNT : 1));
         }
         recordCache = new RecordCache(this, Math.min(maxBytes / RECORD_CACHE_DIVISOR, MAX_RECORD_CACHE_BYTES));
@@ -215,7 +232,16 @@ public final class BufferPool {
     }
 
     public boolean mayPreloadIndex() {
-        return !isEvicting(Region.INDEX) && getUsedBytes(Region.INDEX) < PRELOAD_SHARE * getCapacityBytes();
+        return !isEvicting(Region.INDEX) && getPageBytes() < PRELOAD_SHARE * getCapacityBytes();
+    }
+
+    private long getPageBytes() {
+        return getUsedBytes(Region.RESERVED) + getUsedBytes(Region.INDEX);
+    }
+
+    /** Returns whether the pool is full, and mostly of reserved pages. Its owner should then free other memory. */
+    public boolean isScarce() {
+        return getUsedBytes(Region.RESERVED) > SCARCE_SHARE * getCapacityBytes() && isEvicting(Region.COLUMNS);
     }
 
     private RegionState getState(Region region) {
@@ -257,7 +283,7 @@ public final class BufferPool {
                         || refusedBytes.addAndGet(byteCount) > MAX_REFUSED_SEGMENT_COUNT * segmentBytes)) {
             admissionTick = currentTick;
             refusedBytes.set(0);
-            Victim victim = claimVictim(byteCount);
+            Victim victim = claimVictim(Region.COLUMNS, byteCount);
             if (victim != null) {
                 admissionScore = victim.score + ADMISSION_MARGIN_TICKS;
                 victim.segment.removeUser();
@@ -271,7 +297,7 @@ public final class BufferPool {
         updateTime();
         BufferAllocation allocation =
                 byteCount <= getMaxPooledBytes() ? tryAppend(region, byteCount, MAX_SCORE, false) : null;
-        for (int attemptCount = 1; allocation == null && region == Region.INDEX; attemptCount++) {
+        for (int attemptCount = 1; allocation == null && region.hasPages(); attemptCount++) {
             // Pages are read without a pin, so their memory must never be freed.
             LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(100));
             allocation = tryAppend(region, byteCount, MAX_SCORE, attemptCount >= MAX_INDEX_ATTEMPT_COUNT);
@@ -301,26 +327,30 @@ public final class BufferPool {
 
     private BufferAllocation createAllocation(PoolSegment segment, Region region, long byteCount) {
         loadedBytes.add(byteCount);
-        Access access = region == Region.INDEX ? Access.INDEX_PAGE : Access.LOAD;
+        Access access = region.hasPages() ? Access.INDEX_PAGE : Access.LOAD;
         return new BufferAllocation(
-                segment, segment.allocateBytes(byteCount), region == Region.INDEX, currentTick + access.weightTicks);
+                segment, segment.allocateBytes(byteCount), region, currentTick + access.weightTicks);
     }
 
     /** Returns null if the buffers that would be evicted are pinned, or their scores are too high for {@code score}. */
     private @Nullable PoolSegment claimResidentSegment(Region region, long byteCount, int score) {
         for (int sweepCount = 0; sweepCount < MAX_SWEEP_COUNT; sweepCount++) {
             // Reusing a segment that is half unused, instead of growing, leaves memory to the page cache.
-            Victim victim = claimVictim(byteCount);
+            Victim victim = claimVictim(region, byteCount);
             PoolSegment segment = victim != null && victim.score == AccessScores.UNUSED && sweepCount == 0
                     ? null
                     : queues.tryAddSegment(region, getCapacityBytes());
             if (victim != null && segment == null && sweepCount < SELECTIVE_SWEEP_COUNT) {
-                admissionScore = victim.score + ADMISSION_MARGIN_TICKS;
+                if (region != Region.RESERVED) {
+                    admissionScore = victim.score + ADMISSION_MARGIN_TICKS;
+                }
                 if (score <= victim.score + ADMISSION_MARGIN_TICKS) {
                     victim.segment.removeUser();
                     return null;
                 }
-                segment = sweepVictim(victim, victim.score + ADMISSION_MARGIN_TICKS / 2);
+                segment = sweepVictim(
+                        victim,
+                        mustEmpty(victim.segment, region) ? MAX_SCORE : victim.score + ADMISSION_MARGIN_TICKS / 2);
             } else if (victim != null) {
                 victim.segment.removeUser();
             }
@@ -361,20 +391,23 @@ public final class BufferPool {
     }
 
     /** Claims the sampled resident segment in which {@code byteCount} bytes, and at least an eighth, have the lowest scores. */
-    private @Nullable Victim claimVictim(long byteCount) {
+    private @Nullable Victim claimVictim(Region region, long byteCount) {
         int sampleCount = PoolSegment.SAMPLE_COUNT;
         int quantileIndex = Math.clamp(
                 Math.ceilDiv(byteCount * sampleCount, segmentBytes), sampleCount / 8 - 1, sampleCount * 7 / 8);
-        boolean protectsIndex = protectsIndex();
+        ScoreBonuses bonuses = computeBonuses();
         int[] scores = new int[sampleCount];
         PoolSegment best = null;
         int bestScore = MAX_SCORE;
+
         for (PoolSegment segment : queues.sampleResidentSegments(SAMPLED_SEGMENT_COUNT)) {
             if (bestScore > AccessScores.UNUSED && segment.tryClaim()) {
-                segment.sampleScores(protectsIndex, scores);
-                int score = Math.min(
-                        scores[Math.max(quantileIndex, sampleCount / 2)],
-                        scores[quantileIndex] + COMPACTION_PENALTY_TICKS);
+                segment.sampleScores(bonuses, scores);
+                int score = mustEmpty(segment, region)
+                        ? scores[sampleCount - 1]
+                        : Math.min(
+                                scores[Math.max(quantileIndex, sampleCount / 2)],
+                                scores[quantileIndex] + COMPACTION_PENALTY_TICKS);
                 PoolSegment rejected = segment;
                 if (score < bestScore) {
                     rejected = best;
@@ -389,15 +422,23 @@ public final class BufferPool {
         return best == null ? null : new Victim(best, bestScore);
     }
 
-    private boolean protectsIndex() {
-        return getUsedBytes(Region.INDEX) < PROTECTED_INDEX_SHARE * getCapacityBytes();
+    /** Reserved pages share no segment with other buffers, because a shrinking pool evicts whole segments. */
+    private static boolean mustEmpty(PoolSegment claimed, Region newRegion) {
+        return (claimed.region == Region.RESERVED) != (newRegion == Region.RESERVED);
+    }
+
+    private ScoreBonuses computeBonuses() {
+        long capacityBytes = getCapacityBytes();
+        int indexTicks = getPageBytes() < PROTECTED_INDEX_SHARE * capacityBytes ? PROTECTED_INDEX_TICKS : 0;
+        boolean isWithinShare = getUsedBytes(Region.RESERVED) < RESERVED_SHARE * capacityBytes;
+        return new ScoreBonuses(indexTicks + (isWithinShare ? RESERVED_TICKS : 0), indexTicks);
     }
 
     private PoolSegment sweepVictim(Victim victim, int maxScore) {
         if (victim.score >= AccessScores.UNKNOWN) {
             markEvicting(Region.COLUMNS);
         }
-        if (victim.segment.sweepBuffers(maxScore, protectsIndex())) {
+        if (victim.segment.sweepBuffers(maxScore, computeBonuses())) {
             markEvicting(Region.INDEX);
         }
         return victim.segment;
@@ -413,14 +454,21 @@ public final class BufferPool {
         if (segment != null) {
             return segment;
         }
-        Victim victim = claimVictim(segmentBytes);
+        Victim victim = claimVictim(Region.TRANSIENT, segmentBytes);
+        if (victim != null && victim.segment.region == Region.RESERVED && victim.score > currentTick) {
+            segment = evictTransientSegment();
+        }
+        if (victim != null && segment != null) {
+            victim.segment.removeUser();
+            return segment;
+        }
         return victim != null ? sweepVictim(victim, MAX_SCORE) : evictTransientSegment();
     }
 
     private @Nullable PoolSegment evictTransientSegment() {
         PoolSegment segment = queues.claimOldestTransient();
         if (segment != null) {
-            segment.sweepBuffers(MAX_SCORE, false);
+            segment.sweepBuffers(MAX_SCORE, ScoreBonuses.NONE);
         }
         return segment;
     }
@@ -503,7 +551,7 @@ public final class BufferPool {
         }
         for (PoolSegment segment : queues.listSegments()) {
             if (segment.tryClaim()) {
-                segment.sweepBuffers(MAX_SCORE, false);
+                segment.sweepBuffers(MAX_SCORE, ScoreBonuses.NONE);
                 releaseIfEmpty(segment);
             }
         }

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,8 @@ final class PoolSegment {
 
     /** The holder of a claim, and the reads into the segment that are in progress. */
     private final AtomicInteger userCount = new AtomicInteger(1);
-    /** Counts the index pages of all segments. */
-    private final AtomicLong indexBytes;
+    /** Counts the pages of all segments, by the ordinal of their region. */
+    private final AtomicLongArray pageBytes;
 
     private final List<Entry> entries = new ArrayList<>();
     /** The entries at equal intervals of bytes, with null for free memory. The array is null after a change. */
@@ -44,22 +44,22 @@ final class PoolSegment {
         final BufferTable table;
         final int index;
         final int byteCount;
-        final boolean isIndexPage;
+        final BufferPool.Region region;
         int offset;
 
-        Entry(BufferTable table, int index, int offset, int byteCount, boolean isIndexPage) {
+        Entry(BufferTable table, int index, int offset, int byteCount, BufferPool.Region region) {
             this.table = table;
             this.index = index;
             this.offset = offset;
             this.byteCount = byteCount;
-            this.isIndexPage = isIndexPage;
+            this.region = region;
         }
 
-        int getScore(boolean protectsIndex) {
+        int getScore(ScoreBonuses bonuses) {
             if (table.isClosed()) {
                 return AccessScores.UNUSED;
             }
-            return table.getScore(index) + (isIndexPage && protectsIndex ? BufferPool.PROTECTED_INDEX_TICKS : 0);
+            return table.getScore(index) + bonuses.getTicks(region);
         }
 
         long getChargedBytes() {
@@ -68,11 +68,11 @@ final class PoolSegment {
     }
 
     /** Creates a claimed segment. */
-    PoolSegment(long address, long byteSize, long dedicatedAddress, AtomicLong indexBytes) {
+    PoolSegment(long address, long byteSize, long dedicatedAddress, AtomicLongArray pageBytes) {
         this.address = address;
         this.byteSize = byteSize;
         this.dedicatedAddress = dedicatedAddress;
-        this.indexBytes = indexBytes;
+        this.pageBytes = pageBytes;
     }
 
     static long alignSize(long byteCount) {
@@ -104,22 +104,22 @@ final class PoolSegment {
         return memory;
     }
 
-    synchronized void addEntry(BufferTable table, int index, MemorySegment buffer, boolean isIndexPage) {
-        entries.add(new Entry(table, index, (int) (buffer.address() - address), (int) buffer.byteSize(), isIndexPage));
+    synchronized void addEntry(BufferTable table, int index, MemorySegment buffer, BufferPool.Region bufferRegion) {
+        entries.add(new Entry(table, index, (int) (buffer.address() - address), (int) buffer.byteSize(), bufferRegion));
         samples = null;
-        if (isIndexPage) {
-            indexBytes.addAndGet(buffer.byteSize());
+        if (bufferRegion.hasPages()) {
+            pageBytes.addAndGet(bufferRegion.ordinal(), buffer.byteSize());
         }
     }
 
     /** Fills {@code scores} with the {@link #SAMPLE_COUNT} quantiles of the scores of the segment's bytes, in ascending order. */
-    synchronized void sampleScores(boolean protectsIndex, int[] scores) {
+    synchronized void sampleScores(ScoreBonuses bonuses, int[] scores) {
         if (samples == null) {
             samples = selectSamples();
         }
         for (int index = 0; index < SAMPLE_COUNT; index++) {
             Entry entry = samples[index];
-            scores[index] = entry == null ? AccessScores.UNUSED : entry.getScore(protectsIndex);
+            scores[index] = entry == null ? AccessScores.UNUSED : entry.getScore(bonuses);
         }
         Arrays.sort(scores);
     }
@@ -143,31 +143,31 @@ final class PoolSegment {
     }
 
     /** Evicts the unpinned buffers with a score of at most {@code maxScore}. Returns whether one was a page of an open index. */
-    synchronized boolean sweepBuffers(int maxScore, boolean protectsIndex) {
+    synchronized boolean sweepBuffers(int maxScore, ScoreBonuses bonuses) {
         // Concurrent reads end in any order.
         entries.sort(Comparator.comparingInt(entry -> entry.offset));
         samples = null;
         usedBytes = 0;
         int keptCount = 0;
-        long evictedIndexBytes = 0;
+
         boolean hasEvictedOpenIndex = false;
         for (int index = 0; index < entries.size(); index++) {
             Entry entry = entries.get(index);
-            boolean isKept = maxScore != Integer.MAX_VALUE && entry.getScore(protectsIndex) > maxScore;
+            boolean isKept = maxScore != Integer.MAX_VALUE && entry.getScore(bonuses) > maxScore;
             if ((isKept && entry.offset == usedBytes)
                     || !entry.table.tryRemove(entry.index)
                     || (isKept && moveBuffer(entry))) {
                 entries.set(keptCount++, entry);
                 usedBytes = Math.max(usedBytes, entry.offset + alignSize(entry.byteCount));
-            } else if (entry.isIndexPage) {
-                evictedIndexBytes += entry.byteCount;
+            } else if (entry.region.hasPages()) {
+                pageBytes.addAndGet(entry.region.ordinal(), -entry.byteCount);
                 hasEvictedOpenIndex |= !entry.table.isClosed();
             }
         }
         while (entries.size() > keptCount) {
             entries.removeLast();
         }
-        indexBytes.addAndGet(-evictedIndexBytes);
+
         return hasEvictedOpenIndex;
     }
 

@@ -5,16 +5,19 @@ import io.livemirror.core.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set-associative cache of short, immutable records, for those whose whole pages are not worth keeping. Its sets are in pages of
  * the pool, so it takes no memory once it is unused. Thread-safe.
  */
 public final class RecordCache {
-    public static final int MAX_RECORD_BYTES = 24;
+    public static final int MAX_RECORD_BYTES = 255;
 
-    private static final int ENTRY_BYTES = Long.BYTES + MAX_RECORD_BYTES;
-    private static final int SET_BYTES = 4 * ENTRY_BYTES;
+    /** An entry is a key, a length and the record. A set has the newest entry first, and can end with a part of one. */
+    private static final int HEADER_BYTES = Long.BYTES + 1;
+
+    private static final int SET_BYTES = 512;
     private static final int PAGE_BYTES = NativeMemory.IO_PAGE_BYTES;
     private static final int LOCK_COUNT = 64;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -32,32 +35,34 @@ public final class RecordCache {
         setCount = (long) pageCount * (PAGE_BYTES / SET_BYTES);
     }
 
-    /** Copies the record of {@code key} to {@code target} at {@code offset}, or returns false if it is absent. */
-    public boolean tryReadRecord(long key, byte[] target, int offset, int byteCount) {
+    /** Returns a copy of the record of {@code key}, or null if it is absent. */
+    public byte @Nullable [] findRecord(long key) {
         long position = computeSetPosition(key);
         int pageIndex = (int) (position / PAGE_BYTES);
         long address = pages.tryPin(pageIndex);
         if (address == 0) {
-            return false;
+            return null;
         }
         try {
             MemorySegment set = NativeMemory.getSegment(address + position % PAGE_BYTES, SET_BYTES);
             synchronized (locks.get(pageIndex % LOCK_COUNT)) {
-                for (long start = 0; start < SET_BYTES; start += ENTRY_BYTES) {
-                    if (set.get(Layouts.LONG, start) == key) {
-                        MemorySegment.copy(set, Layouts.BYTE, start + Long.BYTES, target, offset, byteCount);
-                        return true;
+                for (long start = 0; start + HEADER_BYTES <= SET_BYTES && set.get(Layouts.LONG, start) != 0; ) {
+                    int byteCount = Byte.toUnsignedInt(set.get(Layouts.BYTE, start + Long.BYTES));
+                    long end = start + HEADER_BYTES + byteCount;
+                    if (set.get(Layouts.LONG, start) == key && end <= SET_BYTES) {
+                        return set.asSlice(start + HEADER_BYTES, byteCount).toArray(Layouts.BYTE);
                     }
+                    start = end;
                 }
             }
-            return false;
+            return null;
         } finally {
             pages.releasePin(pageIndex);
         }
     }
 
-    /** Adds a record of up to {@link #MAX_RECORD_BYTES} under a nonzero {@code key}, and evicts the oldest one of its set. */
-    public void addRecord(long key, byte[] source, int offset, int byteCount) {
+    /** Adds a record of up to {@link #MAX_RECORD_BYTES} under a nonzero {@code key}, and evicts the oldest ones of its set. */
+    public void addRecord(long key, byte[] source, int byteCount) {
         long position = computeSetPosition(key);
         int pageIndex = (int) (position / PAGE_BYTES);
         pool.recordAccess(pages, pageIndex, BufferPool.Access.BLOCK);
@@ -65,9 +70,10 @@ public final class RecordCache {
         try {
             MemorySegment set = NativeMemory.getSegment(address + position % PAGE_BYTES, SET_BYTES);
             synchronized (locks.get(pageIndex % LOCK_COUNT)) {
-                MemorySegment.copy(set, 0, set, ENTRY_BYTES, SET_BYTES - ENTRY_BYTES);
+                MemorySegment.copy(set, 0, set, HEADER_BYTES + byteCount, SET_BYTES - HEADER_BYTES - byteCount);
                 set.set(Layouts.LONG, 0, key);
-                MemorySegment.copy(source, offset, set, Layouts.BYTE, Long.BYTES, byteCount);
+                set.set(Layouts.BYTE, Long.BYTES, (byte) byteCount);
+                MemorySegment.copy(source, 0, set, Layouts.BYTE, HEADER_BYTES, byteCount);
             }
         } finally {
             pages.releasePin(pageIndex);

@@ -4,12 +4,13 @@ import io.livemirror.core.buffer.BufferPool.Region;
 import io.livemirror.core.memory.NativeMemory;
 import java.lang.ref.Cleaner;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,14 @@ final class SegmentQueues {
     private final List<PoolSegment> segments = new ArrayList<>();
 
     private final List<PoolSegment> releasedSegments = new ArrayList<>();
+    private final List<PoolSegment> reservedSegments = new ArrayList<>();
+    /** The other resident segments. */
     private final List<PoolSegment> residentSegments = new ArrayList<>();
+
     private final SequencedSet<PoolSegment> transientSegments = new LinkedHashSet<>();
     private final AtomicLong totalBytes = new AtomicLong();
     private final AtomicLong transientBytes = new AtomicLong();
-    private final AtomicLong indexBytes = new AtomicLong();
+    private final AtomicLongArray pageBytes = new AtomicLongArray(Region.values().length);
     private final SplittableRandom random = new SplittableRandom(1);
     private long baseAddress;
 
@@ -48,9 +52,15 @@ final class SegmentQueues {
 
     long getRegionBytes(Region region) {
         return switch (region) {
-            case INDEX -> indexBytes.get();
+            case RESERVED, INDEX -> pageBytes.get(region.ordinal());
             case TRANSIENT -> transientBytes.get();
-            case COLUMNS -> Math.max(0, totalBytes.get() - transientBytes.get() - indexBytes.get());
+            case COLUMNS ->
+                Math.max(
+                        0,
+                        totalBytes.get()
+                                - transientBytes.get()
+                                - getRegionBytes(Region.RESERVED)
+                                - getRegionBytes(Region.INDEX));
         };
     }
 
@@ -72,7 +82,7 @@ final class SegmentQueues {
     private PoolSegment addSegment(Region region) {
         if (releasedSegments.isEmpty()) {
             segments.add(
-                    new PoolSegment(getBaseAddress() + segments.size() * segmentBytes, segmentBytes, 0, indexBytes));
+                    new PoolSegment(getBaseAddress() + segments.size() * segmentBytes, segmentBytes, 0, pageBytes));
             releasedSegments.add(segments.getLast());
         }
         return assignRegion(releasedSegments.removeLast(), region);
@@ -98,7 +108,7 @@ final class SegmentQueues {
         }
         long allocation = NativeMemory.allocateBytes(byteCount + NativeMemory.IO_PAGE_BYTES);
         long address = (allocation + NativeMemory.IO_PAGE_BYTES - 1) & -NativeMemory.IO_PAGE_BYTES;
-        return assignRegion(new PoolSegment(address, byteCount, allocation, indexBytes), region);
+        return assignRegion(new PoolSegment(address, byteCount, allocation, pageBytes), region);
     }
 
     /** Claims the oldest transient segment that is not in use, and makes it the newest. Returns null if there is none. */
@@ -111,18 +121,27 @@ final class SegmentQueues {
         return null;
     }
 
-    /** Returns random resident segments, which may repeat, or all if there are at most {@code sampleCount}. */
-    synchronized PoolSegment[] sampleResidentSegments(int sampleCount) {
-        int segmentCount = residentSegments.size();
-        PoolSegment[] samples = new PoolSegment[Math.min(sampleCount, segmentCount)];
-        Arrays.setAll(
-                samples,
-                index -> residentSegments.get(segmentCount <= sampleCount ? index : random.nextInt(segmentCount)));
+    /** Returns {@code sampleCount} random resident segments, and half as many reserved ones. They may repeat. */
+    synchronized List<PoolSegment> sampleResidentSegments(int sampleCount) {
+        List<PoolSegment> samples = new ArrayList<>(2 * sampleCount);
+        addSamples(residentSegments, sampleCount, samples);
+        addSamples(reservedSegments, sampleCount / 2, samples);
         return samples;
     }
 
+    private void addSamples(List<PoolSegment> candidates, int sampleCount, List<PoolSegment> samples) {
+        for (int index = 0; index < Math.min(sampleCount, candidates.size()); index++) {
+            samples.add(candidates.get(candidates.size() <= sampleCount ? index : random.nextInt(candidates.size())));
+        }
+    }
+
+    private List<PoolSegment> getResidentSegments(Region region) {
+        return region == Region.RESERVED ? reservedSegments : residentSegments;
+    }
+
     synchronized List<PoolSegment> listSegments() {
-        return Stream.concat(residentSegments.stream(), transientSegments.stream())
+        return Stream.of(reservedSegments, residentSegments, transientSegments)
+                .flatMap(Collection::stream)
                 .toList();
     }
 
@@ -134,8 +153,8 @@ final class SegmentQueues {
             transientSegments.addLast(segment);
             transientBytes.addAndGet(segment.byteSize);
         } else {
-            segment.residentIndex = residentSegments.size();
-            residentSegments.add(segment);
+            segment.residentIndex = getResidentSegments(region).size();
+            getResidentSegments(region).add(segment);
         }
         segment.region = region;
         return segment;
@@ -161,10 +180,11 @@ final class SegmentQueues {
             transientSegments.remove(segment);
             transientBytes.addAndGet(-segment.byteSize);
         } else if (segment.region != null) {
-            PoolSegment last = residentSegments.getLast();
+            List<PoolSegment> resident = getResidentSegments(segment.region);
+            PoolSegment last = resident.getLast();
             last.residentIndex = segment.residentIndex;
-            residentSegments.set(segment.residentIndex, last);
-            residentSegments.removeLast();
+            resident.set(segment.residentIndex, last);
+            resident.removeLast();
         }
         segment.region = null;
     }

@@ -96,6 +96,16 @@ public final class BlockAddressTable {
         return candidate == equalColumns;
     }
 
+    /** Returns whether all blocks of a file's row are recorded. On another thread than the reader's, it is only a hint. */
+    public boolean hasRow(int rowIndex) {
+        for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+            if (entries[getEntryIndex(columnIndex, rowIndex >>> BLOCK_SHIFT)] == UNKNOWN) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Records all blocks of a file that are in memory. */
     public void recordAllBlocks() {
         for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
@@ -147,7 +157,7 @@ public final class BlockAddressTable {
     }
 
     /** Reads a value through its column, and records its block for later reads. */
-    void appendThroughColumn(int columnIndex, int rowIndex, VectorBuffer target) {
+    public void appendThroughColumn(int columnIndex, int rowIndex, VectorBuffer target) {
         EncodedColumn column = columnOpener.apply(columns.get(columnIndex));
         try {
             column.gather(new int[] {rowIndex}, 0, 1, target);

@@ -72,7 +72,7 @@ public final class BlockEncoder {
     }
 
     /** Frees what extends the dictionary. Later blocks do not use it. */
-    void closeDictionary() {
+    public void closeDictionary() {
         isDictionaryClosed = true;
         interner = null;
     }

@@ -9,6 +9,10 @@ public record Dictionary(BytesVector values, int size) {
         return values.data().length + 2L * Integer.BYTES * size;
     }
 
+    public int computeMaxByteLength() {
+        return Arrays.stream(values.lengths(), 0, size).max().orElse(0);
+    }
+
     public boolean equalsEntry(int code, byte[] data, int start, int length) {
         int entryStart = values.starts()[code];
         return Arrays.equals(

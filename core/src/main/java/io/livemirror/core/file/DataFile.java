@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +33,17 @@ public final class DataFile {
 
     private final CheckedFile content;
     private final int rowCount;
+    private final boolean hasRecords;
     private final Extent footerExtent;
+    private final int version;
     private final byte[] trailer;
     private final BlockRemovalListener removalListener;
+    
     /** Null after an eviction. A weak reference would keep the footer until the old generation is collected. */
     private volatile @Nullable Footer loadedFooter;
 
     private volatile @Nullable FooterBudget budget;
+    private volatile @Nullable RowRecords records;
 
     /** The part of an open file that grows with its columns. */
     private final class Footer implements FooterBudget.Entry {
@@ -63,7 +68,7 @@ public final class DataFile {
         ByteBuffer readAt(int columnIndex) {
             return ByteBuffer.wrap(bytes)
                     .order(Layouts.ORDER)
-                    .position(2 * Integer.BYTES + columnIndex * FileFormat.COLUMN_ENTRY_SIZE);
+                    .position(2 * Integer.BYTES + columnIndex * FileFormat.getColumnEntrySize(version));
         }
 
         int findColumnIndex(int columnId) {
@@ -109,7 +114,12 @@ public final class DataFile {
 
     @SuppressWarnings("ByteBufferBackingArray")
     private DataFile(
-            CheckedFile content, Extent footerExtent, ByteBuffer trailer, BlockRemovalListener removalListener) {
+            CheckedFile content,
+            Extent footerExtent,
+            int version,
+            ByteBuffer trailer,
+            BlockRemovalListener removalListener) {
+        this.version = version;
         this.removalListener = removalListener;
         this.trailer = trailer.array();
         this.content = content;
@@ -117,6 +127,8 @@ public final class DataFile {
         ByteBuffer footerBytes = footerExtent.readContent(content, "the footer");
         rowCount = footerBytes.getInt(0);
         loadedFooter = new Footer(footerBytes);
+        hasRecords =
+                version > FileFormat.COLUMNAR_VERSION && findSectionExtent(FileFormat.RECORD_INDEX_SECTION) != null;
     }
 
     /** Lets {@code footerBudget} evict the footer. The caller must end with {@link #releaseBuffers}. */
@@ -159,21 +171,32 @@ public final class DataFile {
         DataType type = new DataType(findTypeKind(entry.getInt()), entry.getInt(), entry.getInt());
         ColumnStatistics statistics = new ColumnStatistics(entry.getLong(), entry.getLong(), entry.get() != 0);
         Extent dictionary = Extent.readFrom(entry);
-        // A column follows the directory of the previous one, whose extent ends that one's entry.
-        Extent previousDirectory = columnIndex == 0
-                ? new Extent(0, 0, 0)
-                : Extent.readFrom(
-                        footer.readAt(columnIndex - 1).position(entry.position() - FileFormat.COLUMN_ENTRY_SIZE));
-        return new FileColumn(
+        Extent directory = Extent.readFrom(entry);
+        boolean isExtended = version > FileFormat.COLUMNAR_VERSION;
+        long startOffset = isExtended ? entry.getLong() : getColumnarStartOffset(footer, columnIndex);
+        FileColumn column = new FileColumn(
                 content,
                 columnId,
                 type,
                 rowCount,
                 statistics,
-                previousDirectory.offset() + previousDirectory.size(),
+                startOffset,
                 dictionary,
-                Extent.readFrom(entry),
-                removalListener);
+                directory,
+                removalListener, hasRecords ? this::getRecords : null);
+        if (isExtended) {
+            column.maxByteLength = entry.getInt();
+        }
+        return column;
+    }
+
+    /** A column follows the directory of the previous one, whose extent ends that one's entry. */
+    private static long getColumnarStartOffset(Footer footer, int columnIndex) {
+        ByteBuffer entry = footer.readAt(columnIndex);
+        return columnIndex == 0
+                ? 0
+                : Extent.readFrom(entry.position(entry.position() - FileFormat.EXTENT_SIZE))
+                        .getEndOffset();
     }
 
     /** Reads the footer. The caller closes {@code file}. */
@@ -191,7 +214,7 @@ public final class DataFile {
         if (footer.getEndOffset() != file.file().getByteSize() - FileFormat.TRAILER_SIZE) {
             throw file.createCorruptionError("the footer does not end at the trailer");
         }
-        return new DataFile(file, footer, trailer, removalListener);
+        return new DataFile(file, footer, version, trailer, removalListener);
     }
 
     public int getRowCount() {
@@ -200,6 +223,33 @@ public final class DataFile {
 
     public long getByteSize() {
         return content.file().getByteSize();
+    }
+
+    int getFooterChecksum() {
+        return footerExtent.checksum();
+    }
+
+    public boolean hasRecords() {
+        return hasRecords;
+    }
+
+    /** Returns the records of a file that {@link #hasRecords}. The first call reads their index. */
+    public RowRecords getRecords(BufferPool pool) {
+        RowRecords opened = records;
+        return opened != null
+                ? opened
+                : publishRecords(
+                        new RowRecords(this, pool, content, openSection(FileFormat.RECORD_INDEX_SECTION, pool)));
+    }
+
+    private synchronized RowRecords publishRecords(RowRecords opened) {
+        RowRecords other = records;
+        if (other != null) {
+            opened.releasePages();
+            return other;
+        }
+        records = opened;
+        return opened;
     }
 
     /** Returns a new reader of the column with {@code columnId}, or null if the file was written without it. */
@@ -272,6 +322,9 @@ public final class DataFile {
             int sectionId = entries.getInt();
             Extent.readFrom(entries).verifyContent(content, "section " + sectionId);
         }
+        if (hasRecords) {
+            RowRecords.verifyPages(content, readSection(FileFormat.RECORD_INDEX_SECTION), rowCount);
+        }
     }
 
     /** Verifies a section, and returns a copy of it. */
@@ -282,7 +335,8 @@ public final class DataFile {
     /** Verifies a section, and opens it for reads through {@code pool}. */
     public PagedRange openSection(int sectionId, BufferPool pool) {
         Extent extent = getSectionExtent(sectionId);
-        return new PagedRange(content, pool, extent.offset(), extent.size(), extent.checksum(), "section " + sectionId);
+        return new PagedRange(
+                content, pool, extent.offset(), extent.size(), true, extent.checksum(), "section " + sectionId);
     }
 
     /** Overwrites {@code target}, which has the stored bytes from {@code position}, with the verified parts that are in memory. */
@@ -312,6 +366,10 @@ public final class DataFile {
 
     /** Lets the pool reuse the memory of the columns. */
     public synchronized void releaseBuffers() {
+        RowRecords opened = records;
+        if (opened != null) {
+            opened.releasePages();
+        }
         FooterBudget previous = budget;
         budget = null;
         Footer footer = loadedFooter;
@@ -334,6 +392,14 @@ public final class DataFile {
     }
 
     private Extent getSectionExtent(int sectionId) {
+        Extent extent = findSectionExtent(sectionId);
+        if (extent == null) {
+            throw content.createCorruptionError("it has no section " + sectionId);
+        }
+        return extent;
+    }
+
+    private @Nullable Extent findSectionExtent(int sectionId) {
         Footer footer = getFooter();
         ByteBuffer entries = footer.readAt(footer.columnIds.length);
         for (int remainingCount = entries.getInt(); remainingCount > 0; remainingCount--) {
@@ -343,7 +409,7 @@ public final class DataFile {
                 return extent;
             }
         }
-        throw content.createCorruptionError("it has no section " + sectionId);
+        return null;
     }
 
     private TypeKind findTypeKind(int oid) {

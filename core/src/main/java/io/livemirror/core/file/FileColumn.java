@@ -1,5 +1,7 @@
 package io.livemirror.core.file;
 
+import java.util.Objects;
+import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.buffer.BufferTable;
 import io.livemirror.core.encoding.ColumnStatistics;
 import io.livemirror.core.encoding.Dictionary;
@@ -13,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,8 @@ final class FileColumn {
     final long startOffset;
     final Extent dictionaryExtent;
     final Extent directoryExtent;
+    /** Null if the file has no records. */
+private final @Nullable Function<BufferPool, RowRecords> recordsOpener;
     final Supplier<Dictionary> dictionarySupplier = this::getDictionary;
     final Supplier<SymbolTable> symbolSupplier = this::getSymbols;
     private final BlockRemovalListener removalListener;
@@ -52,7 +57,9 @@ final class FileColumn {
             long startOffset,
             Extent dictionaryExtent,
             Extent directoryExtent,
-            BlockRemovalListener removalListener) {
+            BlockRemovalListener removalListener,
+            @Nullable Function<BufferPool, RowRecords> recordsOpener) {
+        this.recordsOpener = recordsOpener;
         this.removalListener = removalListener;
         this.file = file;
         this.columnId = columnId;
@@ -66,6 +73,14 @@ final class FileColumn {
 
     int getBlockCount() {
         return EncodedColumn.countBlocks(rowCount);
+    }
+
+    boolean isInRecords(int bitCount) {
+        return bitCount == FileFormat.IN_RECORDS && recordsOpener != null;
+    }
+
+    RowRecords getRecords(BufferPool pool) {
+        return Objects.requireNonNull(recordsOpener).apply(pool);
     }
 
     int getChecksumSlot() {
@@ -152,14 +167,16 @@ final class FileColumn {
         return new Dictionary(new BytesVector(data, starts, lengths, null), size);
     }
 
-    /** Verifies the stored column, without using the pool. */
+    /** Verifies the stored column, apart from the pages of records, without using the pool. */
     void verifyChecksums() {
         file.loadRange(startOffset, directoryExtent.getEndOffset());
         MemorySegment directory =
                 MemorySegment.ofBuffer(directoryExtent.readContent(file, describeSlot(getBlockCount())));
         readDictionary();
         for (int blockIndex = 0; blockIndex < getBlockCount(); blockIndex++) {
-            FileFormat.readBlockExtent(directory, blockIndex).verifyContent(file, describeSlot(blockIndex));
+            if (!isInRecords(FileFormat.readBitCount(directory, blockIndex))) {
+                FileFormat.readBlockExtent(directory, blockIndex).verifyContent(file, describeSlot(blockIndex));
+            }
         }
     }
 

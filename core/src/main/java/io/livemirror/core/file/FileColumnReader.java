@@ -13,6 +13,7 @@ import io.livemirror.core.encoding.CompressedBlock;
 import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.SparseGather;
 import io.livemirror.core.encoding.SymbolTable;
+import io.livemirror.core.encoding.VectorBlock;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.file.FileFormat.Extent;
@@ -22,11 +23,9 @@ import io.livemirror.core.io.ReadBatch;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
 import io.livemirror.core.type.DataType;
-import io.livemirror.core.type.Numeric;
 import io.livemirror.core.type.PhysicalType;
 import io.livemirror.core.vector.ColumnVector;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -144,22 +143,13 @@ public final class FileColumnReader implements EncodedColumn {
     }
 
     private int computeMaxByteLength() {
-        long maxLength = column.dictionaryExtent.size() == 0
+        int maxLength = column.dictionaryExtent.size() == 0
                 ? 0
-                : Arrays.stream(column.dictionarySupplier.get().values().lengths())
-                        .max()
-                        .orElse(0);
+                : column.dictionarySupplier.get().computeMaxByteLength();
         for (int blockIndex = 0; blockIndex < column.getBlockCount(); blockIndex++) {
-            BlockHeader header = readHeader(blockIndex);
-            if (header.encoding() == BlockHeader.Encoding.NUMERIC) {
-                maxLength = Math.max(maxLength, Numeric.MAX_UNSCALED_LENGTH);
-            } else if (header.encoding() != BlockHeader.Encoding.DICTIONARY) {
-                maxLength = Math.max(
-                        maxLength,
-                        header.prefixLength() + Math.min(header.statistics().maximum(), Integer.MAX_VALUE));
-            }
+            maxLength = Math.max(maxLength, FileFormat.computeMaxByteLength(readHeader(blockIndex)));
         }
-        return (int) Math.min(maxLength, Integer.MAX_VALUE);
+        return maxLength;
     }
 
     @Override
@@ -278,11 +268,22 @@ public final class FileColumnReader implements EncodedColumn {
         if (getPlainBytes(blockIndex) < (long) ValueReader.COST_BYTES * valueCount) {
             return null;
         }
+        if (isInRecords(blockIndex)) {
+            return tryReadFromRecord(rowIndex);
+        }
         ColumnBlock value = createValueReader(blockIndex).tryReadValue(rowIndex & BLOCK_MASK);
         if (value == null) {
             recordChecksums(blockIndex);
         }
         return value;
+    }
+
+    private @Nullable ColumnBlock tryReadFromRecord(int rowIndex) {
+        RowRecords records = column.getRecords(pool);
+        VectorBuffer value = new VectorBuffer(column.type);
+        return records.readRecord(rowIndex).tryAppendValue(records.layout.findField(column.columnId), value)
+                ? new VectorBlock(value.toVector(), ColumnStatistics.UNKNOWN)
+                : null;
     }
 
     private ValueReader createValueReader(int blockIndex) {
@@ -310,7 +311,9 @@ public final class FileColumnReader implements EncodedColumn {
             int byteCount = getPlainBytes(blockIndex);
             if (keepsBlocks && byteCount <= pool.getMaxPooledBytes()) {
                 getBlock(blockIndex);
-            } else if (byteCount >= ValueReader.COST_BYTES && byteCount <= pool.getMaxPooledBytes()) {
+            } else if (byteCount >= ValueReader.COST_BYTES
+                    && byteCount <= pool.getMaxPooledBytes()
+                    && !isInRecords(blockIndex)) {
                 recordChecksums(blockIndex);
             }
         }
@@ -408,12 +411,18 @@ public final class FileColumnReader implements EncodedColumn {
             isReadingAhead = true;
             column.file.file().startReadAhead(extent.offset(), column.dictionaryExtent.offset());
         }
+        if (isInRecords(blockIndex)) {
+            return loadFromRecords(blockIndex, extent, previousScore);
+        }
         // A disk is faster with larger requests.
         long maxBytes =
                 Math.min(hasReadDisk ? 2 * readBytes : readBytes, pool.getMaxPooledBytes()) - BufferTable.ALIGNMENT;
         long plainBytes = getPlainBytes(blockIndex);
         int endIndex = blockIndex + 1;
-        while (isSequential && endIndex < column.getBlockCount() && isAbsent(endIndex)) {
+        while (isSequential
+                && endIndex < column.getBlockCount()
+                && isAbsent(endIndex)
+                && followsPreviousBlock(endIndex)) {
             plainBytes = alignOffset(plainBytes) + getPlainBytes(endIndex);
             if (plainBytes > maxBytes) {
                 break;
@@ -423,6 +432,42 @@ public final class FileColumnReader implements EncodedColumn {
         loadedStartIndex = blockIndex;
         loadedEndIndex = endIndex;
         return loadSlots(blockIndex, endIndex, extent, previousScore);
+    }
+
+    /** Pages of records can lie between two blocks of a wide column. */
+    private boolean followsPreviousBlock(int blockIndex) {
+        return !isInRecords(blockIndex)
+                && getExtent(blockIndex).offset() - getExtent(blockIndex - 1).getEndOffset()
+                        < FileFormat.BLOCK_ALIGNMENT;
+    }
+
+    private boolean isInRecords(int index) {
+        return column.isInRecords(getBitCount(index));
+    }
+
+    /** Transposes the column's values in the pages of {@code extent} into a block, and pins that. */
+    private long loadFromRecords(int blockIndex, Extent extent, int previousScore) {
+        RowRecords records = column.getRecords(pool);
+        boolean hasLoaded = column.file.loadRange(extent.offset(), extent.getEndOffset());
+        hasWaited |= hasLoaded;
+        hasReadDisk |= hasLoaded;
+        recordLoadCost(hasLoaded, extent.size());
+        try (BufferAllocation allocation = allocateSlots(previousScore, getPlainBytes(blockIndex))) {
+            records.extractBlock(
+                    column.columnId,
+                    readHeader(blockIndex),
+                    extent.offset(),
+                    extent.getEndOffset(),
+                    allocation.getMemory());
+            return allocation.publishAndPin(getBuffers(), blockIndex, allocation.getMemory());
+        }
+    }
+
+    private void recordLoadCost(boolean readsDisk, long byteCount) {
+        if (IoClass.getCurrent() != IoClass.MAINTENANCE) {
+            int weight = readsDisk ? DISK_LOAD_WEIGHT * (pool.isEvicting(BufferPool.Region.COLUMNS) ? 2 : 1) : 1;
+            column.weightedLoadBytes.addAndGet(weight * byteCount);
+        }
     }
 
     /** Returns the previous score of the slot. */
@@ -443,10 +488,7 @@ public final class FileColumnReader implements EncodedColumn {
     private long loadSlots(int index, int endIndex, Extent extent, int previousScore) {
         long endOffset = getExtent(endIndex - 1).getEndOffset();
         LocalRange uncached = column.file.file().findUncachedRange(extent.offset(), endOffset);
-        if (IoClass.getCurrent() != IoClass.MAINTENANCE) {
-            int weight = uncached == null ? 1 : DISK_LOAD_WEIGHT * (pool.isEvicting(BufferPool.Region.COLUMNS) ? 2 : 1);
-            column.weightedLoadBytes.addAndGet(weight * (endOffset - extent.offset()));
-        }
+        recordLoadCost(uncached != null, endOffset - extent.offset());
         if (uncached != null) {
             hasReadDisk = true;
             long address = endOffset - extent.offset() > ReadBatch.MAX_READ_BYTES
@@ -586,9 +628,11 @@ public final class FileColumnReader implements EncodedColumn {
 
     /** Returns the size of a slot's buffer. */
     private int getPlainBytes(int index) {
-        return getBitCount(index) == 0
-                ? getExtent(index).size()
-                : getPacking(index).plainBytes();
+        int bitCount = getBitCount(index);
+if (bitCount == 0) {
+return getExtent(index).size();
+}
+return column.isInRecords(bitCount) ? getExtent(index).checksum() : getPacking(index).plainBytes();
     }
 
     /** Returns the size of an allocation for the buffers of consecutive slots. */
@@ -624,7 +668,7 @@ public final class FileColumnReader implements EncodedColumn {
     /** Starts reading a value. A caller makes two rounds of these calls, of which the second {@code isRepeated}. */
     public void requestValue(int rowIndex, boolean isRepeated) {
         int blockIndex = rowIndex >>> BLOCK_SHIFT;
-        if (isAbsent(blockIndex)) {
+        if (isAbsent(blockIndex) && !isInRecords(blockIndex)) {
             Extent extent = getExtent(blockIndex);
             ValueReader values = createValueReader(blockIndex);
             if (values.hasChecksums()) {
@@ -667,7 +711,7 @@ public final class FileColumnReader implements EncodedColumn {
         for (int index = 0; index <= column.getBlockCount(); index++) {
             Extent extent = getExtent(index);
             boolean overlaps = extent.offset() < position + target.byteSize() && position < extent.getEndOffset();
-            long address = overlaps ? getBuffers().tryPin(index) : 0;
+            long address = overlaps && !isInRecords(index) ? getBuffers().tryPin(index) : 0;
             if (address != 0) {
                 try {
                     MemorySegment plain = NativeMemory.getSegment(address, getPlainBytes(index));

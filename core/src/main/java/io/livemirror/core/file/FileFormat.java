@@ -8,6 +8,7 @@ import io.livemirror.core.encoding.PackedBlock;
 import io.livemirror.core.encoding.SparseGather;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.memory.NativeMemory;
+import io.livemirror.core.type.Numeric;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
@@ -19,14 +20,20 @@ final class FileFormat {
     /** "LMDF". */
     static final int MAGIC = 0x46444D4C;
 
-    static final int VERSION = 3;
+    static final int VERSION = 4;
+    /** It has no records, and shorter column entries. Version 2 has no bit-packed blocks, and 1 no compressed or numeric ones either. */
+    static final int COLUMNAR_VERSION = 3;
 
-    /** It has no bit-packed blocks, and version 1 has no compressed or numeric ones either. */
-    static final int UNPACKED_VERSION = 2;
+    /** Storage names the lower ids. */
+    static final int RECORD_INDEX_SECTION = 3;
+    /** In place of a bit count: the block is in the pages of its extent, whose checksum is replaced by the block's plain size. */
+    static final int IN_RECORDS = 127;
+    /** Plain blocks start on a cache line, so that they stay where a read has put them. */
+    static final int BLOCK_ALIGNMENT = 64;
 
     static final int EXTENT_SIZE = 16;
     static final int TRAILER_SIZE = EXTENT_SIZE + 2 * Integer.BYTES;
-    static final int COLUMN_ENTRY_SIZE = 33 + 2 * EXTENT_SIZE;
+    static final int COLUMN_ENTRY_SIZE = 45 + 2 * EXTENT_SIZE;
     static final int DIRECTORY_ENTRY_SIZE = 20 + EXTENT_SIZE;
 
     private static final int ENTRY_EXTENT_OFFSET = 16;
@@ -56,6 +63,23 @@ final class FileFormat {
         void writeTo(ByteBuffer buffer) {
             buffer.putLong(offset).putInt(size).putInt(checksum);
         }
+    }
+
+    static int getColumnEntrySize(int version) {
+        return version > COLUMNAR_VERSION ? COLUMN_ENTRY_SIZE : COLUMN_ENTRY_SIZE - Long.BYTES - Integer.BYTES;
+    }
+
+    /** Returns an upper bound of the lengths of a block's strings, other than those in the dictionary. */
+    static int computeMaxByteLength(BlockHeader header) {
+        return switch (header.encoding()) {
+            case PACKED, DICTIONARY -> 0;
+            case NUMERIC -> Numeric.MAX_UNSCALED_LENGTH;
+            case BYTES, COMPRESSED ->
+                Math.clamp(
+                        header.prefixLength() + Math.min(header.statistics().maximum(), Integer.MAX_VALUE),
+                        0,
+                        Integer.MAX_VALUE);
+        };
     }
 
     static ByteBuffer allocateBuffer(int size) {

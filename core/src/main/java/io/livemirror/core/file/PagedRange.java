@@ -32,12 +32,16 @@ public final class PagedRange extends BufferTable {
     private final BufferPool pool;
     private final long position;
     private final long byteSize;
+    /** The pages from this offset are reserved, and the earlier ones hold the entries of an index run. */
+    private final long reservedOffset;
+
     private final Supplier<int[]> checksumReader;
     private volatile int @Nullable [] pageChecksums;
 
     /** Opens the first {@code byteSize} bytes of a file, which the checksums of their pages follow. It reads nothing yet. */
-    public PagedRange(CheckedFile file, BufferPool pool, long byteSize, int checksumOfChecksums) {
+    public PagedRange(CheckedFile file, BufferPool pool, long byteSize, long reservedOffset, int checksumOfChecksums) {
         super(countPages(byteSize));
+        this.reservedOffset = reservedOffset & -PAGE_BYTES;
         this.file = file;
         this.pool = pool;
         this.byteSize = byteSize;
@@ -53,8 +57,15 @@ public final class PagedRange extends BufferTable {
 
     /** Opens a range that has one {@code checksum}. It verifies all of it, and computes the checksums of the pages. */
     public PagedRange(
-            CheckedFile file, BufferPool pool, long position, long byteSize, int checksum, String description) {
+            CheckedFile file,
+            BufferPool pool,
+            long position,
+            long byteSize,
+            boolean isReserved,
+            int checksum,
+            String description) {
         super(countPages(byteSize));
+        reservedOffset = isReserved ? 0 : byteSize;
         this.file = file;
         this.pool = pool;
         this.position = position;
@@ -83,6 +94,10 @@ public final class PagedRange extends BufferTable {
 
     private static MemorySegment slicePage(MemorySegment memory, long start) {
         return memory.asSlice(start, Math.min(PAGE_BYTES, memory.byteSize() - start));
+    }
+
+    private BufferPool.Region getRegion(long offset) {
+        return offset >= reservedOffset ? BufferPool.Region.RESERVED : BufferPool.Region.INDEX;
     }
 
     public long getByteSize() {
@@ -131,7 +146,7 @@ public final class PagedRange extends BufferTable {
             long start = offset - pageOffset;
             long byteCount = Math.min(PAGE_BYTES, byteSize - start);
             file.loadRange(position + start, position + start + byteCount);
-            try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.INDEX, byteCount)) {
+            try (BufferAllocation allocation = pool.allocateBytes(getRegion(start), byteCount)) {
                 readLoadedPages(start, allocation.getMemory());
                 address = allocation.publishAndPin(this, pageIndex, allocation.getMemory());
             }
@@ -213,7 +228,7 @@ public final class PagedRange extends BufferTable {
             MemorySegment page = slicePage(pages, start);
             int pageIndex = getPageIndex(offset + start);
             if (BufferTable.getAddress(readSlot(pageIndex)) == 0) {
-                try (BufferAllocation allocation = pool.allocateBytes(BufferPool.Region.INDEX, page.byteSize())) {
+                try (BufferAllocation allocation = pool.allocateBytes(getRegion(offset + start), page.byteSize())) {
                     allocation.publishBuffer(
                             this, pageIndex, allocation.getMemory().copyFrom(page));
                 }
@@ -250,11 +265,17 @@ public final class PagedRange extends BufferTable {
 
     /** Loads the pages while the pool has room, so that replay does not have to. */
     public void preloadPages() {
+        if (byteSize <= pool.getCapacityBytes() / MAX_PRELOAD_DIVISOR) {
+            preloadPages(reservedOffset, byteSize);
+            preloadPages(0, reservedOffset);
+        }
+    }
+
+    private void preloadPages(long firstOffset, long end) {
         long stepBytes = Math.min(PRELOAD_BYTES, pool.getMaxPooledBytes());
-        long end = byteSize <= pool.getCapacityBytes() / MAX_PRELOAD_DIVISOR ? byteSize : 0;
-        for (long offset = 0; offset < end && pool.mayPreloadIndex(); offset += stepBytes) {
+        for (long offset = firstOffset; offset < end && pool.mayPreloadIndex(); offset += stepBytes) {
             try (BufferAllocation allocation =
-                    pool.allocateBytes(BufferPool.Region.INDEX, Math.min(stepBytes, end - offset))) {
+                    pool.allocateBytes(getRegion(offset), Math.min(stepBytes, end - offset))) {
                 MemorySegment memory = allocation.getMemory();
                 readLoadedPages(offset, memory);
                 for (long start = 0; start < memory.byteSize(); start += PAGE_BYTES) {

@@ -16,18 +16,22 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BufferPoolTest {
     private static final int POOL_BYTES = 4 << 20;
     private static final int SLOT_COUNT = 2_000;
 
     private final AtomicLong capacityBytes = new AtomicLong(POOL_BYTES);
-    private final BufferPool pool = new BufferPool(POOL_BYTES, capacityBytes::get);
+    private BufferPool pool = new BufferPool(POOL_BYTES, capacityBytes::get);
 
     @Test
     void concurrentReadersSeeExactBytesWhileBuffersAreMovedAndEvicted() {
@@ -89,6 +93,43 @@ class BufferPoolTest {
 
         assertThat(LongStream.range(0, range.getByteSize() / PagedRange.PAGE_BYTES))
                 .noneMatch(page -> BufferTable.getAddress(range.referencePage(page * PagedRange.PAGE_BYTES)) == 0);
+    }
+
+    /** The blocks are used 50 times as often as the pages, and queries take and return a fifth of the memory. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyReservedPagesOutlastHotBlocksAndAShrinkingPool(boolean isReserved) {
+        AtomicLong nanos = new AtomicLong();
+        pool = new BufferPool(POOL_BYTES, capacityBytes::get, nanos::get);
+        BufferTable table = new BufferTable(SLOT_COUNT);
+        PagedRange range = openRange(new byte[POOL_BYTES * 3 / 5], isReserved);
+        int pageCount = (int) (range.getByteSize() / PagedRange.PAGE_BYTES);
+        for (long page = 0; page < pageCount; page++) {
+            range.readLong(page * PagedRange.PAGE_BYTES);
+            scanBuffers(table, (int) page % 20, BufferPool.Region.COLUMNS);
+        }
+        LongSupplier absentCounter = () -> LongStream.range(0, pageCount)
+                .filter(page -> BufferTable.getAddress(range.readSlot((int) page)) == 0)
+                .count();
+        Runnable queries = () -> {
+            for (int round = 0; round < 10; round++) {
+                IntStream.range(0, 50 * SLOT_COUNT)
+                        .forEach(index -> pool.recordAccess(table, index % SLOT_COUNT, BufferPool.Access.BLOCK));
+                capacityBytes.set(round % 2 == 0 ? POOL_BYTES * 4 / 5 : POOL_BYTES);
+                IntStream.range(0, 100).forEach(_ -> pool.releaseExcess());
+                scanBuffers(table, SLOT_COUNT, BufferPool.Region.COLUMNS);
+            }
+        };
+
+        queries.run();
+        assertThat(absentCounter.getAsLong() == 0).isEqualTo(isReserved);
+        assertThat(pool.isScarce()).isEqualTo(isReserved);
+
+        nanos.addAndGet(TimeUnit.MINUTES.toNanos(10));
+        queries.run();
+        assertThat(absentCounter.getAsLong())
+                .as("pages that are no longer used")
+                .isGreaterThan(pageCount / 4);
     }
 
     @Test
@@ -160,12 +201,17 @@ class BufferPoolTest {
     }
 
     private PagedRange openRange(byte[] bytes) {
+        return openRange(bytes, false);
+    }
+
+    private PagedRange openRange(byte[] bytes, boolean isReserved) {
         MemorySegment content = MemorySegment.ofArray(bytes);
         return new PagedRange(
                 new CheckedFile(ReadableFile.wrapSegment(content), "file"),
                 pool,
                 0,
                 bytes.length,
+                isReserved,
                 Checksums.computeChecksum(content),
                 "range");
     }

@@ -35,18 +35,17 @@ class RecordCacheTest {
     }
 
     private void addRecord(long key) {
-        cache.addRecord(key, createRecord(key), 0, RecordCache.MAX_RECORD_BYTES);
+        cache.addRecord(key, createRecord(key), createRecord(key).length);
     }
 
     private boolean hasCorrectRecord(long key) {
-        byte[] record = new byte[RecordCache.MAX_RECORD_BYTES];
-        boolean isPresent = cache.tryReadRecord(key, record, 0, record.length);
-        assertThat(record).isEqualTo(isPresent ? createRecord(key) : new byte[record.length]);
-        return isPresent;
+        byte[] record = cache.findRecord(key);
+        assertThat(record).isEqualTo(record == null ? null : createRecord(key));
+        return record != null;
     }
 
     private static byte[] createRecord(long key) {
-        byte[] record = new byte[RecordCache.MAX_RECORD_BYTES];
+        byte[] record = new byte[(int) (key % 49)];
         new Random(key).nextBytes(record);
         return record;
     }

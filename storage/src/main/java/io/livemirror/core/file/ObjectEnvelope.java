@@ -67,7 +67,7 @@ public final class ObjectEnvelope {
     /** Verifies the payload, and opens it for reads through {@code pool}. */
     public static PagedRange openPayload(CheckedFile file, BufferPool pool) {
         return new PagedRange(
-                file, pool, 0, file.file().getByteSize() - TRAILER_BYTES, readChecksum(file), "its content");
+                file, pool, 0, file.file().getByteSize() - TRAILER_BYTES, false, readChecksum(file), "its content");
     }
 
     /** Returns the unverified last {@code byteCount} bytes of the payload, or null unless the object has {@code version}. */

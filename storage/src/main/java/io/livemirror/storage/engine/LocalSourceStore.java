@@ -265,6 +265,11 @@ final class LocalSourceStore implements SourceStore {
         return purges.renewRequest(request);
     }
 
+    @Override
+    public void enableFeatureLevel5() {
+        context.hasFeatureLevel5().set(true);
+    }
+
     /**
      * A store without write buffers has nothing to free, and goes on: its log may hold what others wait for. One whose
      * sealed buffers take a quarter of the budget pauses first, so that the others need not.

@@ -63,6 +63,7 @@ record RunFile(
             offset = partition.getEntryOffset(partition.entryCount);
             partitions.add(partition);
         }
+        long entriesEnd = offset;
         for (RunPartition partition : partitions) {
             offset = assignFilterOffset(partition, CodeFilter.LINE, padOffset(offset));
         }
@@ -76,7 +77,7 @@ record RunFile(
             throw file.createCorruptionError("pagedBytes=%d, firstRowId=%d or endRowId=%d is not valid"
                     .formatted(pagedBytes, firstRowId, endRowId));
         }
-        PagedRange pages = new PagedRange(file, pool, pagedBytes, metadata.getInt());
+        PagedRange pages = new PagedRange(file, pool, pagedBytes, entriesEnd, metadata.getInt());
         return new RunFile(file, pages, CodeFilter.LINE, firstRowId, endRowId, partitions);
     }
 

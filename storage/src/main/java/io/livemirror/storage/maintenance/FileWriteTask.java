@@ -84,12 +84,18 @@ public final class FileWriteTask extends RowGroupReplacement {
     }
 
     private boolean writeRows(ObjectOutput output, List<RowSelection> selections) throws IOException {
-        if (selections.stream().allMatch(selection -> selection.getRowCount() == 0)) {
+        int rowCount = selections.stream().mapToInt(RowSelection::getRowCount).sum();
+        if (rowCount == 0) {
             return false;
         }
         try {
-            FileData.writeFile(output, chooseSchema(selections), symbolsByColumnId, selections);
-
+            FileData.writeFile(
+                    output,
+                    chooseSchema(selections),
+                    symbolsByColumnId,
+                    context.hasFeatureLevel5().get()
+                            && rowCount >= context.configuration().getMinRecordRowCount(),
+                    selections);
         } finally {
             context.budget().getSymbolBudget().recordWrite(table.getSymbolsByColumnId());
         }

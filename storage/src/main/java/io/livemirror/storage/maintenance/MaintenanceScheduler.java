@@ -298,9 +298,9 @@ public final class MaintenanceScheduler {
             changes.cancelRequests();
             return;
         }
-        // Retained write buffers take their memory from the buffer pool, which a table with row copies already exceeds.
+        // Retained write buffers take their memory from the buffer pool, which a cold table already exceeds.
         long bufferMicros =
-                pressure == Pressure.LOW && !changes.getRowCopyDemand().hasCopies()
+                pressure == Pressure.LOW && !changes.getRowCopyDemand().isCold()
                         ? MAX_RETENTION_MICROS
                         : pressure.isAtLeast(Pressure.HIGH) ? 0 : MAX_RETENTION_MICROS / 20;
         long horizon = Math.max(source.snapshots().getHorizon(), Long.MIN_VALUE + MAX_RETENTION_MICROS);

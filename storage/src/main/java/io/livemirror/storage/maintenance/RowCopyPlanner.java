@@ -1,6 +1,7 @@
 package io.livemirror.storage.maintenance;
 
 import io.livemirror.core.io.DiskSpace;
+import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.storage.rowgroup.FileData;
 import io.livemirror.storage.rowgroup.RowCopy;
 import io.livemirror.storage.rowgroup.RowGroup;
@@ -9,13 +10,14 @@ import io.livemirror.storage.snapshot.RowGroupList;
 import io.livemirror.storage.table.SourceContext;
 import io.livemirror.storage.table.TableStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the files of one table that get a {@link RowCopy}. None does until a column that cached aggregates read has been loaded
- * repeatedly, which shows that the pool does not keep it. Then the older files get theirs sooner.
+ * Chooses the files of one table that get a {@link RowCopy}. None does until a column that cached aggregates or partial updates read has
+ * been loaded repeatedly, which shows that the table is cold. Then the older files get theirs sooner. A file with records needs no copy.
  */
 final class RowCopyPlanner {
     private static final int MAX_VISITED_GROUP_COUNT = 256;
@@ -29,9 +31,6 @@ final class RowCopyPlanner {
     private static final double MIN_LOAD_COST = 14;
 
     private static final double MIN_FURTHER_LOAD_COST = 6;
-
-    /** The files of the newest rows are soon rewritten. */
-    private static final int RECENT_ROW_ID_COUNT = 1 << 21;
 
     private final SourceContext source;
     private final TableStore table;
@@ -49,14 +48,14 @@ final class RowCopyPlanner {
     @Nullable
     Task planNextCopies(long nowNanos) {
         RowCopyDemand demand = table.getVersion().changes().getRowCopyDemand();
-        Set<Integer> columnIds = demand.updateColumnIds(nowNanos);
-        if (columnIds.isEmpty() && !demand.hasCopies()) {
+        Set<Integer> columnIds = addReplayedColumns(demand.updateColumnIds(nowNanos));
+        if (columnIds.isEmpty() && !demand.isCold()) {
             return null;
         }
         RowGroupList groups = table.getVersion().groups();
-        int count = Math.min(groups.getSize(), demand.hasCopies() ? MAX_VISITED_GROUP_COUNT : SAMPLED_GROUP_COUNT);
+        int count = Math.min(groups.getSize(), demand.isCold() ? MAX_VISITED_GROUP_COUNT : SAMPLED_GROUP_COUNT);
         DiskSpace diskSpace = source.objects().getSpillSpace();
-        if (demand.hasCopies()) {
+        if (demand.isCold()) {
             diskSpace.refreshFreeBytes();
         }
         boolean discardsCopies = columnIds.isEmpty() || !diskSpace.hasRoomFor(DiskSpace.Use.PINS);
@@ -67,20 +66,38 @@ final class RowCopyPlanner {
             RowGroup group = groups.getGroup(cursor);
             if (group.getData() instanceof FileData file) {
                 expireCopy(file, discardsCopies);
+                file.getDeletionRate().addSample(group, nowNanos);
                 if (rowCount < MAX_TASK_ROW_COUNT && needsCopy(group, file, columnIds, demand)) {
-                    demand.setHasCopies(true);
-                    selected.add(group);
-                    rowCount += file.getRowCount();
+                    demand.setCold(true);
+                    if (!file.hasOwnRecords()) {
+                        selected.add(group);
+                        rowCount += file.getRowCount();
+                    }
                 }
             }
         }
         unneededGroupCount = columnIds.isEmpty() ? unneededGroupCount + count : 0;
         if (unneededGroupCount > 2 * groups.getSize()) {
-            demand.setHasCopies(false);
+            demand.setCold(false);
         }
         return selected.isEmpty() || !diskSpace.hasRoomFor(DiskSpace.Use.TEMPORARY_FILES)
                 ? null
-                : new RowCopyTask(source, table.getId(), selected, List.copyOf(columnIds));
+                : new RowCopyTask(
+                        source,
+                        table.getId(),
+                        selected,
+                        columnIds.stream().sorted().toList());
+    }
+
+    /** Adds the columns that partial updates read. */
+    private Set<Integer> addReplayedColumns(Set<Integer> columnIds) {
+        List<ColumnSchema> replayed = table.getReplayedColumns();
+        if (replayed.size() <= table.getVersion().keyCoder().getColumns().size()) {
+            return columnIds;
+        }
+        Set<Integer> union = new HashSet<>(columnIds);
+        replayed.forEach(column -> union.add(column.id()));
+        return union;
     }
 
     private static void expireCopy(FileData file, boolean discardsCopy) {
@@ -93,12 +110,14 @@ final class RowCopyPlanner {
     private boolean needsCopy(RowGroup group, FileData file, Set<Integer> columnIds, RowCopyDemand demand) {
         if (group.isReserved()
                 || group.getLiveRowCount() == group.getStoredRowCount()
-                || file.getCopiedColumnIds().containsAll(columnIds)) {
+                || (file.hasOwnRecords()
+                        ? demand.isCold()
+                        : file.getCopiedColumnIds().containsAll(columnIds))) {
             return false;
         }
 
-        boolean isRecent = group.getEndRowId() > table.getNextRowId() - RECENT_ROW_ID_COUNT;
+        boolean isRecent = RowCopyDemand.isRecent(group, table.getNextRowId());
         return file.computeLoadCost(columnIds)
-                >= (demand.hasCopies() && !isRecent ? MIN_FURTHER_LOAD_COST : MIN_LOAD_COST);
+                >= (demand.isCold() && !isRecent ? MIN_FURTHER_LOAD_COST : MIN_LOAD_COST);
     }
 }

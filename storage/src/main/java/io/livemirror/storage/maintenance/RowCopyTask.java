@@ -1,6 +1,5 @@
 package io.livemirror.storage.maintenance;
 
-import io.livemirror.core.file.RecordLayout;
 import io.livemirror.storage.object.ObjectOutput;
 import io.livemirror.storage.object.RowCopyFiles;
 import io.livemirror.storage.rowgroup.FileData;
@@ -18,20 +17,19 @@ record RowCopyTask(SourceContext context, int tableId, List<RowGroup> groups, Li
         for (RowGroup group : groups) {
             try (RowReader reference = group.tryOpenData()) {
                 if (reference != null && group.getData() instanceof FileData file) {
-                    RecordLayout layout = file.tryCreateRecordLayout(columnIds);
-                    file.replaceRowCopy(layout == null ? null : writeCopy(group, layout), columnIds);
+                    file.replaceRowCopy(writeCopy(group, file), columnIds);
                 }
             }
         }
     }
 
-    private RowCopy writeCopy(RowGroup group, RecordLayout layout) throws IOException {
+    private RowCopy writeCopy(RowGroup group, FileData file) throws IOException {
         RowCopyFiles files = context.objects().getRowCopyFiles();
         try (ObjectOutput output =
                 files.createOutput(RowCopy.formatKey(context.sourceId(), tableId, group), columnIds)) {
             output.setSpillKind("row_copy");
-            layout.writePages(output);
-            return new RowCopy(() -> layout, output.openLocalFile(), files);
+            file.writeRecordCopy(columnIds, output);
+            return new RowCopy(file, output.openLocalFile(), files);
         }
     }
 

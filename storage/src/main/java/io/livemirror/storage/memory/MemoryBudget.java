@@ -52,7 +52,7 @@ public final class MemoryBudget implements AutoCloseable {
     public enum Pressure {
         /** Write buffers are kept for their full retention time, so that hot rows die in them. */
         LOW,
-        /** Over 65%: write buffers are flushed as soon as the horizon has passed them. */
+        /** Over 65%, or the buffer pool is {@linkplain BufferPool#isScarce scarce}: write buffers are flushed as soon as the horizon has passed them. */
         MEDIUM,
         /** Over 85%: every replica writes buffers and keys to its own disk if nobody uploads them. */
         HIGH,
@@ -147,8 +147,9 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     public Pressure getPressure() {
-        return toPressure(
+        Pressure pressure = toPressure(
                 Math.max(computeFraction(getBufferBytes() + indexAccount.getUsedBytes()), computeHeapFraction()));
+        return pressure == Pressure.LOW && bufferPool.isScarce() ? Pressure.MEDIUM : pressure;
     }
 
     /**

@@ -14,7 +14,9 @@ import io.livemirror.core.file.DataFile;
 import io.livemirror.core.file.DataFileWriter;
 import io.livemirror.core.file.FileColumnReader;
 import io.livemirror.core.file.FooterBudget;
-import io.livemirror.core.file.RecordLayout;
+import io.livemirror.core.file.RecordCopy;
+import io.livemirror.core.file.RowRecords;
+import io.livemirror.core.io.ReadableFile;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.schema.TableSchema;
@@ -47,6 +49,7 @@ public final class FileData extends RowData implements VerifiedCopy {
     private final RowIdMap rowIds;
     private final int schemaVersion;
     private final BytesBoundsCache bounds = new BytesBoundsCache();
+    private final DeletionRate deletionRate = new DeletionRate();
     private volatile @Nullable RowCopy rowCopy;
     private volatile List<Integer> copiedColumnIds = List.of();
 
@@ -85,6 +88,17 @@ public final class FileData extends RowData implements VerifiedCopy {
             @Nullable Map<Integer, SymbolTable> symbolsByColumnId,
             List<RowSelection> selections)
             throws IOException {
+        writeFile(output, schema, symbolsByColumnId, false, selections);
+    }
+
+    /** Like the above. With {@code allowsRecords}, wide rows are stored as records, which needs feature level 5. */
+    public static void writeFile(
+            OutputStream output,
+            TableSchema schema,
+            @Nullable Map<Integer, SymbolTable> symbolsByColumnId,
+            boolean allowsRecords,
+            List<RowSelection> selections)
+            throws IOException {
         long[] rowIds =
                 new long[selections.stream().mapToInt(RowSelection::getRowCount).sum()];
         int rowCount = 0;
@@ -92,8 +106,12 @@ public final class FileData extends RowData implements VerifiedCopy {
             System.arraycopy(selection.getRowIds(), 0, rowIds, rowCount, selection.getRowCount());
             rowCount += selection.getRowCount();
         }
+        DataFileWriter writer = new DataFileWriter(output, rowIds.length, symbolsByColumnId);
+        if (allowsRecords) {
+            writer.enableRecords();
+        }
         writeColumns(
-                new DataFileWriter(output, rowIds.length, symbolsByColumnId),
+                writer,
                 schema,
                 rowIds,
                 column -> selections.stream()
@@ -140,6 +158,10 @@ public final class FileData extends RowData implements VerifiedCopy {
             return;
         }
         try (RowReader reader = openReader()) {
+            if (file.hasRecords() && !areKeys && pool.isEvicting(BufferPool.Region.COLUMNS)) {
+                file.getRecords(pool);
+                return;
+            }
             for (ColumnSchema column : columns) {
                 if (reader.findColumn(column.id()) instanceof FileColumnReader stored) {
                     stored.prepareValueReads();
@@ -151,11 +173,15 @@ public final class FileData extends RowData implements VerifiedCopy {
         }
     }
 
+    public DeletionRate getDeletionRate() {
+        return deletionRate;
+    }
+
     public @Nullable RowCopy findRowCopy() {
         return rowCopy;
     }
 
-    /** Returns the columns that were requested for the row copy, which omits those whose values have no fixed size. */
+    /** Returns the columns that were requested for the row copy. */
     public List<Integer> getCopiedColumnIds() {
         return copiedColumnIds;
     }
@@ -170,8 +196,32 @@ public final class FileData extends RowData implements VerifiedCopy {
         }
     }
 
-    public @Nullable RecordLayout tryCreateRecordLayout(List<Integer> columnIds) {
-        return RecordLayout.tryCreate(file, pool, columnIds);
+    public void writeRecordCopy(List<Integer> columnIds, OutputStream output) throws IOException {
+        RecordCopy.writeCopy(file, pool, columnIds, output);
+    }
+
+    RowRecords openRecordCopy(ReadableFile copy) {
+        return RecordCopy.openCopy(file, pool, copy);
+    }
+
+    /** Returns whether the file itself has records, so that it needs no row copy. */
+    public boolean hasOwnRecords() {
+        return file.hasRecords();
+    }
+
+    /** Returns the records of the file or of its row copy. The first call reads their index. */
+    public @Nullable RowRecords findRecords() {
+        RowCopy copy = rowCopy;
+        return file.hasRecords() ? file.getRecords(pool) : copy == null ? null : copy.findRecords();
+    }
+
+    /** Returns the records from which a partial update should read a row, or null if there are none or all its blocks are in memory. */
+    public @Nullable RowRecords findRecordsOfColdRow(int rowIndex) {
+        if (!file.hasRecords() && rowCopy == null) {
+            return null;
+        }
+        BlockAddressTable blocks = addresses.findTable(BlockAddressCache.Use.REPLAYED_ROWS);
+        return blocks != null && blocks.hasRow(rowIndex) ? null : findRecords();
     }
 
     /** Returns the highest {@link DataFile#computeLoadCost} of {@code columnIds}. */

@@ -1,15 +1,17 @@
 package io.livemirror.storage.snapshot;
 
+import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.encoding.ValueCollector;
-import io.livemirror.core.io.ReadBatch;
+import io.livemirror.core.file.FileColumnReader;
+import io.livemirror.core.file.RecordBatch;
+import io.livemirror.core.file.RowRecord;
+import io.livemirror.core.file.RowRecords;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.thread.ThreadBudget;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
 import io.livemirror.storage.TableHistory;
 import io.livemirror.storage.history.HistorySnapshot;
-import io.livemirror.storage.rowgroup.FileData;
-import io.livemirror.storage.rowgroup.RowCopy;
 import io.livemirror.storage.rowgroup.RowGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's version at a pin. {@code currentVersion} supplies the rows that are newer than it. */
 final class PinnedHistory implements TableHistory {
-    /** The reads of row copies that are collected, from any number of row groups, before they run together. */
+    /** The reads of records that are collected, from any number of row groups, before they run together. */
     private static final int MAX_BATCHED_READ_COUNT = 2048;
 
     private final Pin pin;
@@ -112,7 +114,7 @@ final class PinnedHistory implements TableHistory {
     @Override
     public boolean tryVisitRows(long[] ascendingRowIds, RowVisitor visitor) {
         List<GroupRows> pending = new ArrayList<>();
-        ReadBatch reads = new ReadBatch();
+        RecordBatch reads = new RecordBatch();
         try {
             int position = 0;
             while (position < ascendingRowIds.length) {
@@ -133,11 +135,31 @@ final class PinnedHistory implements TableHistory {
         }
     }
 
-    /** Some rows of one row group, and the records of its row copy that have been requested for them. */
+    /** Some rows of one row group, and the records that have been found or requested for them. */
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
-    private record GroupRows(RowGroupReader reader, int[] rowIndexes, RowCopy.@Nullable Records records) {}
+    private record GroupRows(
+            RowGroupReader reader,
+            int[] rowIndexes,
+            @Nullable RowRecords records,
+            @Nullable RowRecord[] values) implements RowGroupReader {
+        @Override
+        public @Nullable EncodedColumn findColumn(int columnId) {
+            EncodedColumn column = reader.findColumn(columnId);
+            return records != null && column instanceof FileColumnReader stored
+                    ? records.overlayColumn(stored, rowIndexes, values)
+                    : column;
+        }
 
-    private static boolean visitPendingRows(List<GroupRows> pending, ReadBatch reads, RowVisitor visitor) {
+        @Override
+        public int getSchemaVersion() {
+            return reader.getSchemaVersion();
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private static boolean visitPendingRows(List<GroupRows> pending, RecordBatch reads, RowVisitor visitor) {
         if (reads.getReadCount() > 0) {
             ThreadBudget.checkCancellation();
             // A query keeps its slot, because others wait for these rows and getting one again can take seconds.
@@ -146,8 +168,7 @@ final class PinnedHistory implements TableHistory {
         while (!pending.isEmpty()) {
             GroupRows rows = pending.removeFirst();
             try (RowGroupReader reader = rows.reader) {
-                if (!visitor.visitRows(
-                        rows.records == null ? reader : rows.records.overlayReader(reader), rows.rowIndexes)) {
+                if (!visitor.visitRows(rows.records == null ? reader : rows, rows.rowIndexes)) {
                     return false;
                 }
             }
@@ -159,7 +180,7 @@ final class PinnedHistory implements TableHistory {
     public boolean tryCopyRows(
             long[] ascendingRowIds, int maxSchemaVersion, List<ColumnSchema> columns, ValueCollector[] targets) {
         Lock lock = table.changes().getAddressLock();
-        if (table.changes().getRowCopyDemand().hasCopies() || !lock.tryLock()) {
+        if (table.changes().getRowCopyDemand().isCold() || !lock.tryLock()) {
             return false;
         }
         try (ScatteredRows rows = new ScatteredRows(ascendingRowIds, maxSchemaVersion, columns)) {
@@ -175,7 +196,7 @@ final class PinnedHistory implements TableHistory {
     }
 
     /** Opens the rows from {@code position} that one row group has, or returns null if none has the first. */
-    private @Nullable GroupRows tryOpenRows(long[] rowIds, int position, ReadBatch reads) {
+    private @Nullable GroupRows tryOpenRows(long[] rowIds, int position, RecordBatch reads) {
         return searchGroups(rowIds[position], group -> tryOpenRows(group, rowIds, position, reads));
     }
 
@@ -197,7 +218,7 @@ final class PinnedHistory implements TableHistory {
         return newest == null ? null : opener.apply(newest);
     }
 
-    private @Nullable GroupRows tryOpenRows(RowGroup group, long[] rowIds, int position, ReadBatch reads) {
+    private @Nullable GroupRows tryOpenRows(RowGroup group, long[] rowIds, int position, RecordBatch reads) {
         // The open reader also keeps the row ids readable.
         RowGroupReader reader = group.tryOpenData();
         if (reader == null) {
@@ -206,15 +227,13 @@ final class PinnedHistory implements TableHistory {
         GroupRows rows = null;
         try {
             int[] rowIndexes = findRowIndexes(group, rowIds, position);
-            RowCopy copy = findRowCopy(group);
             if (rowIndexes.length > 0) {
+                RowRecords records = table.changes().getRowCopyDemand().findRecords(group, endRowId);
                 rows = new GroupRows(
                         reader,
                         rowIndexes,
-                        copy == null
-                                ? null
-                                : copy.requestRecords(
-                                        rowIndexes, table.changes().hasLaggingReader(), reads));
+                        records,
+                        records == null ? new RowRecord[0] : requestRecords(records, rowIndexes, reads));
             }
             return rows;
         } finally {
@@ -222,6 +241,24 @@ final class PinnedHistory implements TableHistory {
                 reader.close();
             }
         }
+    }
+
+    /** Returns the records that the prefetch or another query has cached. {@code reads} adds the others. */
+    private @Nullable RowRecord[] requestRecords(RowRecords records, int[] rowIndexes, RecordBatch reads) {
+        @Nullable RowRecord[] values = new RowRecord[rowIndexes.length];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = records.findCachedRecord(rowIndexes[index]);
+            if (values[index] == null) {
+                int valueIndex = index;
+                reads.addRow(records, rowIndexes[index], record -> {
+                    values[valueIndex] = record;
+                    if (table.changes().hasLaggingReader()) {
+                        record.cacheValues(table.changes().getRowCopyDemand().getColumnIds());
+                    }
+                });
+            }
+        }
+        return values;
     }
 
     /** Returns the indexes of the rows from {@code position}, until {@code group} lacks one. */
@@ -234,10 +271,6 @@ final class PinnedHistory implements TableHistory {
     private static int findGroupEnd(RowGroup group, long[] rowIds, int position) {
         int index = Arrays.binarySearch(rowIds, position, rowIds.length, group.getEndRowId());
         return index < 0 ? -index - 1 : index;
-    }
-
-    private static @Nullable RowCopy findRowCopy(RowGroup group) {
-        return group.getData() instanceof FileData file ? file.findRowCopy() : null;
     }
 
     @Override

@@ -87,7 +87,7 @@ public final class RecentChanges {
 
     /** Returns whether scanning the table again costs far more than keeping its deletions and replaced files for a while. */
     public boolean isScanExpensive() {
-        return rowCopyDemand.hasCopies() || getStoredRowCount() >= MIN_LARGE_TABLE_ROW_COUNT;
+        return rowCopyDemand.isCold() || getStoredRowCount() >= MIN_LARGE_TABLE_ROW_COUNT;
     }
 
     void requestRetention(Object owner, long timestamp) {
@@ -118,6 +118,11 @@ public final class RecentChanges {
             timestamp = Math.min(timestamp, request.timestamp);
         }
         return Math.max(timestamp, minRetainedTimestamp);
+    }
+
+    /** Returns whether a cached aggregate is about to read the rows that are deleted now. */
+    public boolean hasReaders() {
+        return !requestsByOwner.isEmpty();
     }
 
     public void updateReaderLag(long horizon) {

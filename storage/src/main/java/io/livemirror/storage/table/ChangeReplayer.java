@@ -247,7 +247,13 @@ final class ChangeReplayer {
         }
 
         private PartialRowMerger createMerger() {
-            return new PartialRowMerger(changes, probes, locator, replacedProbeIndexes, sliceFirstRowId);
+            return new PartialRowMerger(
+                    changes,
+                    probes,
+                    locator,
+                    replacedProbeIndexes,
+                    sliceFirstRowId,
+                    probes.selectOwnRows(table.getPrefetchedRows()));
         }
 
         private int prepareSlice(int startIndex, boolean isUnreadable) {

@@ -4,9 +4,14 @@ import io.livemirror.core.encoding.ConstantColumn;
 import io.livemirror.core.encoding.ScatteredReader;
 import io.livemirror.core.encoding.VectorBuffer;
 import io.livemirror.core.file.ColumnSlice;
+import io.livemirror.core.file.RecordBatch;
+import io.livemirror.core.file.RowRecord;
+import io.livemirror.core.file.RowRecords;
 import io.livemirror.core.schema.ColumnSchema;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.protocol.change.TableChanges;
+import io.livemirror.storage.rowgroup.FileData;
+import io.livemirror.storage.rowgroup.RowData;
 import io.livemirror.storage.rowgroup.RowGroup;
 import io.livemirror.storage.rowgroup.RowReader;
 import io.livemirror.storage.rowgroup.ValueGatherer;
@@ -23,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  * @param replacedProbeIndexes for each row of the slice, the probe of {@code locator} for the replaced row
  */
 record PartialRowMerger(
-        TableChanges changes, KeyProbes probes, RowLocator locator, int[] replacedProbeIndexes, long sliceFirstRowId) {
+        TableChanges changes,
+        KeyProbes probes,
+        RowLocator locator,
+        int[] replacedProbeIndexes,
+        long sliceFirstRowId,
+        @Nullable PrefetchedRows prefetched) {
     /**
      * Returns the complete columns. A rebuilt column has only the slice's rows, so its offset is set to 0. The supplied values
      * are copied in bulk and the omitted ones replaced, because a choice per value would often be mispredicted.
@@ -46,6 +56,7 @@ record PartialRowMerger(
                 rowOffsets[getReplacedOffset(rowOffset) < 0 ? storedCount++ : --chainedStart] = rowOffset;
             }
         }
+        storedCount = copyRecordValues(columnIndexes, rowOffsets, storedCount, values);
         for (int start = 0; start < storedCount; ) {
             start = copyStoredValues(gatherer.getReader(), columnIndexes, rowOffsets, start, storedCount, values);
         }
@@ -58,6 +69,69 @@ record PartialRowMerger(
             offsets[columnIndex] = 0;
         }
         return vectors;
+    }
+
+    /** Completes the cold rows of {@code rowOffsets[0..count)} from their records, moves the others to its start, and returns their number. */
+    private int copyRecordValues(int[] columnIndexes, int[] rowOffsets, int count, VectorBuffer[] values) {
+        @Nullable RowRecord[] found = findRecords(rowOffsets, count);
+        int remainingCount = 0;
+        for (int index = 0; index < count; index++) {
+            RowRecord record = found[index];
+            if (record == null) {
+                rowOffsets[remainingCount++] = rowOffsets[index];
+            } else {
+                copyRecord(record, columnIndexes, rowOffsets[index], values);
+            }
+        }
+        return remainingCount;
+    }
+
+    /** Reads the records that the prefetch has not, or has read from a file that was replaced since. */
+    private @Nullable RowRecord[] findRecords(int[] rowOffsets, int count) {
+        @Nullable RowRecord[] found = new RowRecord[count];
+        RecordBatch reads = new RecordBatch();
+        for (int index = 0; index < count; index++) {
+            int probeIndex = replacedProbeIndexes[rowOffsets[index]];
+            int rowIndex = locator.getRowIndex(probeIndex);
+            RowRecords records =
+                    getReplacedData(probeIndex) instanceof FileData file ? file.findRecordsOfColdRow(rowIndex) : null;
+            if (records == null) {
+                continue;
+            }
+            RowRecord early =
+                    prefetched == null ? null : prefetched.getRecord(probes.getRowStart() + rowOffsets[index]);
+            if (early != null && early.isRowOf(records, rowIndex)) {
+                found[index] = early;
+            } else {
+                int foundIndex = index;
+                reads.addRow(records, rowIndex, record -> found[foundIndex] = record);
+            }
+        }
+        if (reads.getReadCount() > 0) {
+            reads.runReads();
+        }
+        return found;
+    }
+
+    private RowData getReplacedData(int probeIndex) {
+        return Objects.requireNonNull(locator.getGroup(probeIndex)).getData();
+    }
+
+    private void copyRecord(RowRecord record, int[] columnIndexes, int rowOffset, VectorBuffer[] values) {
+        List<ColumnSchema> columns = changes.schema().columns();
+        int[] fieldIndexes = record.getRecords().mapColumns(columns);
+        int probeIndex = replacedProbeIndexes[rowOffset];
+        for (int columnIndex : columnIndexes) {
+            if (getOmittedFlags(columnIndex)[probes.getRowStart() + rowOffset]) {
+                VectorBuffer target = values[columnIndex];
+                if (fieldIndexes[columnIndex] < 0 || !record.tryAppendValue(fieldIndexes[columnIndex], target)) {
+                    getReplacedData(probeIndex)
+                            .getRowAddresses(columns)
+                            .appendThroughColumn(columnIndex, locator.getRowIndex(probeIndex), target);
+                }
+                target.moveLastRow(rowOffset);
+            }
+        }
     }
 
     private int[] listIncompleteColumns() {

@@ -6,6 +6,7 @@ import io.livemirror.storage.StorageConfiguration;
 import io.livemirror.storage.memory.MemoryBudget;
 import io.livemirror.storage.object.SourceObjects;
 import io.livemirror.storage.snapshot.SnapshotRegistry;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** What the parts of one source's store share. */
 public record SourceContext(
@@ -15,6 +16,8 @@ public record SourceContext(
         MemoryBudget budget,
         SourceObjects objects,
         SnapshotRegistry snapshots,
+
+        AtomicBoolean hasFeatureLevel5,
         CheckpointAttachments attachments,
         boolean repeatsChangesInLoads,
         boolean failsOnAnomalies) {}

@@ -56,6 +56,7 @@ class RowIdMapTest {
                 new BufferPool(0, () -> 0),
                 0,
                 content.byteSize(),
+                true,
                 Checksums.computeChecksum(content),
                 "row ids"));
     }

@@ -253,6 +253,10 @@ final class SourceReplica {
         long backlogBytes = 0;
         if (session != null) {
             SourceStore store = session.findStore();
+
+            if (store != null && node.getCatalog().features().hasLevel5()) {
+                store.enableFeatureLevel5();
+            }
             session.setBackupWait(node.getHoldDurationMicros());
             session.advanceReplay(control, computeHorizon(store));
             publishStore(session.findCurrentStore());
