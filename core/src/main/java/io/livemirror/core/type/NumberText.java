@@ -56,6 +56,18 @@ public final class NumberText {
         return (isNegative ? -unscaled : unscaled) * Numeric.getPowerOfTen(missingDigits);
     }
 
+    /** Returns the byte form of a plain decimal of up to 18 digits that a wide numeric {@code type} does not round, or null for other text. */
+    static byte @Nullable [] tryEncodeShortNumeric(DataType type, String text) {
+        boolean isUnconstrained = type.precision() == DataType.UNSPECIFIED;
+        if (!isUnconstrained && (type.precision() < DataType.MAX_LONG_PRECISION || type.scale() < 0)) {
+            return null;
+        }
+        int pointIndex = text.indexOf('.');
+        int scale = isUnconstrained ? (pointIndex < 0 ? 0 : text.length() - pointIndex - 1) : type.scale();
+        long unscaled = parseShortDecimal(text, scale);
+        return unscaled == NOT_SHORT ? null : Numeric.encodeUnscaled(unscaled, scale);
+    }
+
     static long parseInteger(DataType type, String text) {
         long value = parseShortDecimal(text, 0);
         boolean fitsLong = true;

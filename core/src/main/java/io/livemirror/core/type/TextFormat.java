@@ -42,6 +42,10 @@ public final class TextFormat {
 
     /** Parses a value of a type whose physical type is BYTES, to the form in which a table stores it. */
     public static byte[] parseBytes(DataType type, String text, ZoneId zone) {
+        byte[] shortNumeric = type.kind() == TypeKind.NUMERIC ? NumberText.tryEncodeShortNumeric(type, text) : null;
+        if (shortNumeric != null) {
+            return shortNumeric;
+        }
         if (type.kind() != TypeKind.ARRAY) {
             return Values.toBytes(parseObject(type, text, zone));
         }
