@@ -39,8 +39,20 @@ public final class BlockEncoder {
     private static final class Workspace {
         final int[] codes = new int[EncodedColumn.BLOCK_ROW_COUNT];
         final long[] widenedCodes = new long[EncodedColumn.BLOCK_ROW_COUNT];
-        final byte[] output = new byte[1 << 17];
+        /** Grows up to the size of a large block, in the threads that encode wide columns. */
+byte[] output = new byte[1 << 17];
+
         final ShortStringCache shortStrings = new ShortStringCache();
+
+byte[] reserveOutput(int byteCount) {
+if (byteCount > LargeBytesBlock.THRESHOLD_BYTES) {
+return new byte[byteCount];
+}
+if (byteCount > output.length) {
+output = new byte[byteCount + byteCount / 8];
+}
+return output;
+}
     }
 
     /** Creates an encoder for a data file. */
@@ -240,8 +252,7 @@ public final class BlockEncoder {
         int suffixesStart = prefixStart + prefixLength;
         // The padding lets readers copy a value in whole words.
         int size = Math.toIntExact(suffixesStart + suffixByteCount + Long.BYTES);
-        byte[] reusable = WORKSPACES.get().output;
-        byte[] output = size + Long.BYTES <= reusable.length ? reusable : new byte[size + Long.BYTES];
+        byte[] output = WORKSPACES.get().reserveOutput(size + Long.BYTES);
         boolean[] nulls = vector.nulls();
         if (nulls != null && hasNulls) {
             writeNullBitmap(nulls, rowCount, output);

@@ -74,7 +74,7 @@ public final class VectorBuffer {
     }
 
     /** Returns the size of the arrays, including their unused capacity. */
-    long getRetainedBytes() {
+    public long getRetainedBytes() {
         return (long) Long.BYTES * longs.length
                 + (long) Integer.BYTES * (codes.length + starts.length + lengths.length)
                 + data.length

@@ -13,8 +13,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** A replay thread's reader of single values, and the buffers that it reuses for them. */
 public final class ValueGatherer {
-    /** Larger buffers are not kept. Their allocation is a small part of the cost of filling them. */
-    private static final int MAX_KEPT_BYTES = 16 << 10;
+    /** The total size of the buffers that are kept, which holds a slice of wide rows. */
+private static final int MAX_KEPT_BYTES = 2 << 20;
 
     private final ScatteredReader reader = new ScatteredReader();
 
@@ -23,6 +23,7 @@ public final class ValueGatherer {
 
     private List<ColumnSchema> usedColumns = List.of();
     private VectorBuffer[] usedBuffers = {};
+private long freeBytes;
 
     public ScatteredReader getReader() {
         return reader;
@@ -32,7 +33,8 @@ public final class ValueGatherer {
     public VectorBuffer[] startColumns(List<ColumnSchema> columns) {
         for (int index = usedBuffers.length - 1; index >= 0; index--) {
             VectorBuffer buffer = usedBuffers[index];
-            if (buffer.getDataSize() + buffer.getRowCount() * Long.BYTES <= MAX_KEPT_BYTES) {
+            if (freeBytes + buffer.getRetainedBytes() <= MAX_KEPT_BYTES) {
+freeBytes += buffer.getRetainedBytes();
                 buffer.reset();
                 getFreeBuffers(usedColumns.get(index)).push(buffer);
             }
@@ -41,7 +43,9 @@ public final class ValueGatherer {
         usedBuffers = new VectorBuffer[columns.size()];
         Arrays.setAll(usedBuffers, index -> {
             Deque<VectorBuffer> free = getFreeBuffers(columns.get(index));
-            return free.isEmpty() ? new VectorBuffer(columns.get(index).type()) : free.pop();
+            VectorBuffer buffer = free.isEmpty() ? new VectorBuffer(columns.get(index).type()) : free.pop();
+freeBytes -= buffer.getRetainedBytes();
+return buffer;
         });
         return usedBuffers;
     }
