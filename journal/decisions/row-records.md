@@ -1,0 +1,65 @@
+# Records: a cold row in one read
+
+Figures are single, scaled-down runs on 5 cores, which include the generator, of a machine with a load average of 80 to 180 and a shared disk.
+CPU times and page counts are reliable there, and latencies are not. No checked answer was wrong.
+
+## The problem
+
+The large workload had no partial updates, which hid its worst case. With a third of the updates partial, `bench --workload large --rows 30000000 --memory 1g`
+applied 21,000 of 73,000 changes a second, and lagged 50 s after 70 s. Each omitted column of a cold row needed its own block, and a block of long strings
+was read whole, because it has one checksum. The prefetch handed replay no values, so replay read them again. Dashboards then read the same rows a third time, from row copies.
+
+## Options
+
+| Layout | Reads per cold row | Disk | A cold scan of one long column reads |
+| --- | --- | --- | --- |
+| Columns only | 14 to 161 pages | 1 | That column |
+| Columns, and all of them again as local records (a prototype) | 1 | 2.3 | That column |
+| Narrow columns also as records, which point into the wide columns | 1, then 1 for each wide column | 1.3 | That column |
+| **Narrow columns twice, and wide ones only in records** | 1 | 1.3 | All records |
+
+The first two rows were measured on the prototype, and the third was not built. It adds a round of reads to the lag of each partial update, and the device's reads are the
+largest shard's limit. Scans of long text are rare beside those.
+
+Smaller choices:
+
+- **Records span pages.** Whole records per page waste half a record each, and need a second rule for long rows. Spanning costs a second page in the same request for a tenth of the rows of 400 bytes.
+- **The index has 2 bytes per page**, which is 0.2 per row. The checksums are in the pages, because in the index they would triple it.
+- **Short strings are copied**, although the column has a dictionary. That costs 18 bytes a parcel, and a cold row then needs nothing else from its file.
+- **The pool has blocks, not pages.** A load transposes the pages into the block that the column would have had, so no scan kernel has changed.
+- **Narrow rows get no records in the file.** That would double the bytes of the default workload, which mostly fits in memory. Its files are unchanged, byte for byte.
+  So row copies remain, for narrow tables that prove cold and for files of earlier releases. They now have the same format and readers, and serve partial updates too.
+  They have lost their fixed-size records and their pages in the pool.
+- **Old values are captured in the prefetch**, into a cache in the pool that is keyed by file and row. A list beside the deletion log would need its own limit, spill and
+  expiry. With a cache, a miss only repeats the read.
+
+## Results
+
+| `--rows 30000000 --memory 1g` | Columns only | With records |
+| --- | --- | --- |
+| Applied changes a second, of 73,000 | 21,000 | 73,000 |
+| p99 lag | 50 s, and rising | 62 ms, which fails |
+| Dashboards | All refused | p50 of 15 ms; 33 of 2,400 refused |
+| CPU per change | | 26 µs, of which the prefetch takes 5.9 and the collector 5.3 |
+| Pages read per change | | 0.53 by the prefetch, 0.07 by dashboards and 0.06 by scans |
+| Load | 124 s | 130 s |
+| Bytes per row in a file | 300 | 388 |
+
+## Wrong guesses
+
+- The first rule took the newest two million row ids as the files whose blocks dashboards should load. After a bulk update, the hot rows are far older than that. Each file's rate of deletions now decides too.
+- 0.35 pages per change looked reachable. But 15% of the changes are cold, and each needs a page of the index and one of records, which is 0.32 with the spanning rows. That leaves
+  nothing for the hot rows whose index entries and blocks do not fit beside the filters. A source's before-images would remove the second page.
+
+## Room for later work
+
+Version 4 needs no successor for these. Each is a section with a new id, which a reader that does not know it ignores.
+
+| Feature | Section |
+| --- | --- |
+| Sort keys | The key's column ids, and a permutation between row indexes and row ids, read through pages like the row id map. Records follow the row indexes, so they need no change. The row id map gets a new layout number, which makes a reader that assumes row id order refuse the file. |
+| Stored secondary indexes | One section per index: its definition and its sorted run. A file without it is indexed locally, as today. |
+| Opening from footers | A column's entry now has its start and its longest value, so neither needs its directory. The row id map is still verified whole when a file opens; a section with its pages' checksums would end that. |
+| History files | The two timestamps are ordinary columns with reserved negative ids, whose bounds in the footer prune by time. A section has the file's kind and its interval. |
+
+A node must not write a section on which answers depend before the feature level that reads it.
