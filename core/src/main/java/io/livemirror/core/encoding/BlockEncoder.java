@@ -40,19 +40,19 @@ public final class BlockEncoder {
         final int[] codes = new int[EncodedColumn.BLOCK_ROW_COUNT];
         final long[] widenedCodes = new long[EncodedColumn.BLOCK_ROW_COUNT];
         /** Grows up to the size of a large block, in the threads that encode wide columns. */
-byte[] output = new byte[1 << 17];
+        byte[] output = new byte[1 << 17];
 
         final ShortStringCache shortStrings = new ShortStringCache();
 
-byte[] reserveOutput(int byteCount) {
-if (byteCount > LargeBytesBlock.THRESHOLD_BYTES) {
-return new byte[byteCount];
-}
-if (byteCount > output.length) {
-output = new byte[byteCount + byteCount / 8];
-}
-return output;
-}
+        byte[] reserveOutput(int byteCount) {
+            if (byteCount > LargeBytesBlock.THRESHOLD_BYTES) {
+                return new byte[byteCount];
+            }
+            if (byteCount > output.length) {
+                output = new byte[byteCount + byteCount / 8];
+            }
+            return output;
+        }
     }
 
     /** Creates an encoder for a data file. */

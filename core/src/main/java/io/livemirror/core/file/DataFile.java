@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,7 @@ public final class DataFile {
     private final int version;
     private final byte[] trailer;
     private final BlockRemovalListener removalListener;
-    
+
     /** Null after an eviction. A weak reference would keep the footer until the old generation is collected. */
     private volatile @Nullable Footer loadedFooter;
 
@@ -183,7 +182,8 @@ public final class DataFile {
                 startOffset,
                 dictionary,
                 directory,
-                removalListener, hasRecords ? this::getRecords : null);
+                removalListener,
+                hasRecords ? this::getRecords : null);
         if (isExtended) {
             column.maxByteLength = entry.getInt();
         }

@@ -1,6 +1,5 @@
 package io.livemirror.core.file;
 
-import java.util.Objects;
 import io.livemirror.core.buffer.BufferPool;
 import io.livemirror.core.buffer.BufferTable;
 import io.livemirror.core.encoding.ColumnStatistics;
@@ -14,6 +13,7 @@ import io.livemirror.core.vector.BytesVector;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,7 +32,8 @@ final class FileColumn {
     final Extent dictionaryExtent;
     final Extent directoryExtent;
     /** Null if the file has no records. */
-private final @Nullable Function<BufferPool, RowRecords> recordsOpener;
+    private final @Nullable Function<BufferPool, RowRecords> recordsOpener;
+
     final Supplier<Dictionary> dictionarySupplier = this::getDictionary;
     final Supplier<SymbolTable> symbolSupplier = this::getSymbols;
     private final BlockRemovalListener removalListener;

@@ -629,10 +629,12 @@ public final class FileColumnReader implements EncodedColumn {
     /** Returns the size of a slot's buffer. */
     private int getPlainBytes(int index) {
         int bitCount = getBitCount(index);
-if (bitCount == 0) {
-return getExtent(index).size();
-}
-return column.isInRecords(bitCount) ? getExtent(index).checksum() : getPacking(index).plainBytes();
+        if (bitCount == 0) {
+            return getExtent(index).size();
+        }
+        return column.isInRecords(bitCount)
+                ? getExtent(index).checksum()
+                : getPacking(index).plainBytes();
     }
 
     /** Returns the size of an allocation for the buffers of consecutive slots. */

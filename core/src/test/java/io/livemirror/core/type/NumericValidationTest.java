@@ -1,11 +1,11 @@
 package io.livemirror.core.type;
 
-import java.time.ZoneOffset;
-import java.util.Random;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.ZoneOffset;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class NumericValidationTest {
@@ -33,7 +33,13 @@ class NumericValidationTest {
     @Test
     void shortTextHasTheBytesOfTheGeneralParser() {
         Random random = new Random(1);
-        List<DataType> types = List.of(WIDE_TYPE, DataType.NUMERIC, DataType.ofNumeric(19, 0), DataType.ofNumeric(38, 18), DataType.ofNumeric(5, 20), DataType.ofNumeric(30, -2));
+        List<DataType> types = List.of(
+                WIDE_TYPE,
+                DataType.NUMERIC,
+                DataType.ofNumeric(19, 0),
+                DataType.ofNumeric(38, 18),
+                DataType.ofNumeric(5, 20),
+                DataType.ofNumeric(30, -2));
         int shortCount = 0;
         for (int round = 0; round < 20_000; round++) {
             StringBuilder text = new StringBuilder(Long.toString(random.nextLong() >> random.nextInt(64)));
@@ -44,7 +50,9 @@ class NumericValidationTest {
                 byte[] bytes = NumberText.tryEncodeShortNumeric(type, text.toString());
                 if (bytes != null) {
                     shortCount++;
-                    assertThat(bytes).as("%s as %s", text, type).isEqualTo(Values.toBytes(TextFormat.parseObject(type, text.toString(), ZoneOffset.UTC)));
+                    assertThat(bytes)
+                            .as("%s as %s", text, type)
+                            .isEqualTo(Values.toBytes(TextFormat.parseObject(type, text.toString(), ZoneOffset.UTC)));
                 }
             }
         }

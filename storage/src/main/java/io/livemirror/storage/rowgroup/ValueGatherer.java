@@ -14,7 +14,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** A replay thread's reader of single values, and the buffers that it reuses for them. */
 public final class ValueGatherer {
     /** The total size of the buffers that are kept, which holds a slice of wide rows. */
-private static final int MAX_KEPT_BYTES = 2 << 20;
+    private static final int MAX_KEPT_BYTES = 2 << 20;
 
     private final ScatteredReader reader = new ScatteredReader();
 
@@ -23,7 +23,7 @@ private static final int MAX_KEPT_BYTES = 2 << 20;
 
     private List<ColumnSchema> usedColumns = List.of();
     private VectorBuffer[] usedBuffers = {};
-private long freeBytes;
+    private long freeBytes;
 
     public ScatteredReader getReader() {
         return reader;
@@ -34,7 +34,7 @@ private long freeBytes;
         for (int index = usedBuffers.length - 1; index >= 0; index--) {
             VectorBuffer buffer = usedBuffers[index];
             if (freeBytes + buffer.getRetainedBytes() <= MAX_KEPT_BYTES) {
-freeBytes += buffer.getRetainedBytes();
+                freeBytes += buffer.getRetainedBytes();
                 buffer.reset();
                 getFreeBuffers(usedColumns.get(index)).push(buffer);
             }
@@ -43,9 +43,10 @@ freeBytes += buffer.getRetainedBytes();
         usedBuffers = new VectorBuffer[columns.size()];
         Arrays.setAll(usedBuffers, index -> {
             Deque<VectorBuffer> free = getFreeBuffers(columns.get(index));
-            VectorBuffer buffer = free.isEmpty() ? new VectorBuffer(columns.get(index).type()) : free.pop();
-freeBytes -= buffer.getRetainedBytes();
-return buffer;
+            VectorBuffer buffer =
+                    free.isEmpty() ? new VectorBuffer(columns.get(index).type()) : free.pop();
+            freeBytes -= buffer.getRetainedBytes();
+            return buffer;
         });
         return usedBuffers;
     }

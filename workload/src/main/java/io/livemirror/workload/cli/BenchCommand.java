@@ -12,6 +12,7 @@ import io.livemirror.workload.driver.ClusterEndpoints;
 import io.livemirror.workload.driver.ManagedCluster;
 import io.livemirror.workload.driver.QueryMix;
 import io.livemirror.workload.generator.InjectedDefect;
+import io.livemirror.workload.model.ChangeMix;
 import io.livemirror.workload.model.Table;
 import io.livemirror.workload.model.Workload;
 import io.livemirror.workload.model.WorkloadKind;
@@ -37,6 +38,12 @@ public final class BenchCommand extends MeasurementCommand {
 
     @Mixin
     DurationOptions durations = new DurationOptions();
+
+    @Option(
+            names = "--column-updates",
+            paramLabel = "ORDER",
+            description = "With --workload large, every change updates one column. One of: uniform, backfill.")
+    private ChangeMix.@Nullable ColumnUpdateOrder columnUpdateOrder;
 
     @Option(names = "--scenario", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
     Scenario scenario = Scenario.DEFAULT;
@@ -145,8 +152,16 @@ public final class BenchCommand extends MeasurementCommand {
         if (scenario == Scenario.SINGLE_SOURCE) {
             workloadOptions.sourceCount = 1;
         }
-        Workload workload =
-                workloadOptions.createWorkload(scenario.createChangeMix(rate, bulkChangeCount, durations.warmUp));
+        WorkloadOptions.checkOption(
+                columnUpdateOrder == null || (isLarge() && scenario == Scenario.DEFAULT),
+                "--column-updates needs --workload large, and no --scenario");
+        Workload workload = workloadOptions.createWorkload(
+                columnUpdateOrder == null
+                        ? scenario.createChangeMix(rate, bulkChangeCount, durations.warmUp)
+                        : ChangeMix.createColumnUpdates(columnUpdateOrder));
+        WorkloadOptions.checkOption(
+                columnUpdateOrder == null || workload.getPreloadedRowCount(Table.LARGE_SCAN_EVENT) > 0,
+                "--column-updates needs more --rows");
         if (scenario.hasEvent()) {
             checkEventOptions(workload);
         }

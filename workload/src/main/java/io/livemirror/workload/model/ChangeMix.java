@@ -1,5 +1,7 @@
 package io.livemirror.workload.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The composition of the change stream.
  *
@@ -12,6 +14,7 @@ package io.livemirror.workload.model;
  * @param updatesOnlyWideTable whether the last large table takes the changes of all of them
  * @param completesUpdates whether updates that would omit columns carry the complete row
  * @param overloadStartMicros how long after the first change the rate rises by {@link #OVERLOAD_FACTOR}, or 0
+ * @param columnUpdateOrder if not null, every change updates one column of the large workload's {@code scan_event}
  */
 public record ChangeMix(
         double insertShare,
@@ -23,17 +26,29 @@ public record ChangeMix(
         boolean hasKeyChanges,
         boolean updatesOnlyWideTable,
         boolean completesUpdates,
-        long overloadStartMicros) {
+        long overloadStartMicros,
+        @Nullable ColumnUpdateOrder columnUpdateOrder) {
+    /** How one-column updates choose their rows. */
+    public enum ColumnUpdateOrder {
+        UNIFORM,
+        /** In the order of their creation. */
+        BACKFILL
+    }
+
     public static final int OVERLOAD_FACTOR = 4;
     public static final long OVERLOAD_MICROS = 30 * Timestamps.MICROS_PER_SECOND;
     public static final long FIRST_BULK_MICROS = 35 * Timestamps.MICROS_PER_SECOND;
 
-    public static final ChangeMix DEFAULT = new ChangeMix(0.3, 0.2, 0, 0, 0, 0, false, false, false, 0);
+    public static final ChangeMix DEFAULT = new ChangeMix(0.3, 0.2, 0, 0, 0, 0, false, false, false, 0, null);
     /** Keeps the number of live rows constant. */
-    public static final ChangeMix SOAK = new ChangeMix(0.3, 0.3, 0, 0, 0, 0, false, false, false, 0);
+    public static final ChangeMix SOAK = new ChangeMix(0.3, 0.3, 0, 0, 0, 0, false, false, false, 0, null);
 
     public static ChangeMix createWideUpdates(boolean completesUpdates) {
-        return new ChangeMix(0, 0, 0, 0, 0, 0, false, true, completesUpdates, 0);
+        return new ChangeMix(0, 0, 0, 0, 0, 0, false, true, completesUpdates, 0, null);
+    }
+
+    public static ChangeMix createColumnUpdates(ColumnUpdateOrder order) {
+        return new ChangeMix(0, 0, 0, 0, 0, 0, false, false, false, 0, order);
     }
 
     public ChangeMix withHotRows(double share, int rowCount) {
@@ -47,7 +62,8 @@ public record ChangeMix(
                 hasKeyChanges,
                 updatesOnlyWideTable,
                 completesUpdates,
-                overloadStartMicros);
+                overloadStartMicros,
+                columnUpdateOrder);
     }
 
     public ChangeMix withBulkTransactions(int changeCount, long intervalMicros) {
@@ -61,7 +77,8 @@ public record ChangeMix(
                 hasKeyChanges,
                 updatesOnlyWideTable,
                 completesUpdates,
-                overloadStartMicros);
+                overloadStartMicros,
+                columnUpdateOrder);
     }
 
     public ChangeMix withOverload(long startMicros) {
@@ -75,7 +92,8 @@ public record ChangeMix(
                 hasKeyChanges,
                 updatesOnlyWideTable,
                 completesUpdates,
-                startMicros);
+                startMicros,
+                columnUpdateOrder);
     }
 
     /** Returns the multiple of the workload's rate that applies {@code elapsedMicros} after the first change. */
@@ -97,6 +115,7 @@ public record ChangeMix(
                 true,
                 updatesOnlyWideTable,
                 completesUpdates,
-                overloadStartMicros);
+                overloadStartMicros,
+                columnUpdateOrder);
     }
 }

@@ -39,6 +39,7 @@ public abstract sealed class RowDefinition
     private static final long PARTIAL_UPDATE_BOUND = (5L << Integer.SIZE) / 12;
 
     private final boolean hasGenerations;
+    private final long partialUpdateBound;
     private final long seed;
     private final int payloadLength;
     private final int sourceIndex;
@@ -51,6 +52,7 @@ public abstract sealed class RowDefinition
     RowDefinition(Workload workload, int sourceIndex, Table table) {
         this.seed = Hashing.mixBits(workload.getSourceSeed(sourceIndex) + table.ordinal() + 1);
         this.hasGenerations = workload.kind() == WorkloadKind.LARGE;
+        this.partialUpdateBound = workload.mix().columnUpdateOrder() == null ? PARTIAL_UPDATE_BOUND : Long.MAX_VALUE;
         this.payloadLength = workload.payloadLength();
         this.sourceIndex = sourceIndex;
         this.sourceCount = workload.sourceCount();
@@ -121,7 +123,7 @@ public abstract sealed class RowDefinition
             return version;
         }
         boolean isPartial =
-                commitMicros >= epochMicros && Hashing.mixBits(version) >>> Integer.SIZE < PARTIAL_UPDATE_BOUND;
+                commitMicros >= epochMicros && Hashing.mixBits(version) >>> Integer.SIZE < partialUpdateBound;
         long generation = (state + (isPartial ? 0 : 1L << ROW_NUMBER_BITS)) & GENERATION_MASK;
         // The latest time with these lowest bits that is not after the commit.
         return version - (((version & GENERATION_MASK) - generation) & GENERATION_MASK);

@@ -57,6 +57,30 @@ class LargeWorkloadTest {
     }
 
     @Test
+    void backfillUpdatesOneColumnOfEachRowOnce() {
+        List<long[]> updates = new ArrayList<>();
+        ChangeMix mix = ChangeMix.createColumnUpdates(ChangeMix.ColumnUpdateOrder.BACKFILL);
+        SourceGenerator generator =
+                new SourceGenerator(new Workload(7, 1, 20_000, 3_000, mix, EPOCH, 0, WorkloadKind.LARGE, 33), 0);
+        generator.generateUntil(EPOCH, ChangeSink.DISCARD);
+        generator.startChanges(EPOCH);
+
+        generator.generateUntil(EPOCH + 1_000_000, new MapMirror() {
+            @Override
+            public void addChange(ChangeType type, Table table, long[] row) {
+                updates.add(Arrays.stream(row)
+                        .filter(value -> value != Column.OMITTED)
+                        .toArray());
+            }
+        });
+
+        assertThat(updates).hasSizeBetween(2_700, 3_300).allMatch(values -> values.length == 3);
+        assertThat(updates.stream().map(values -> 4 * values[0] + values[1]))
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void replacesATenthOfThePreloadedRowsUniformly() {
         List<long[]> updates = new ArrayList<>();
         MapMirror mirror = new MapMirror() {
