@@ -121,7 +121,7 @@ final class RecordWriter {
     private void startStrings(int fieldIndex, long valueBytes) {
         cursors[fieldIndex] = stringBytes;
         int requiredBytes =
-                Math.toIntExact(stringBytes + valueBytes + rowCount * MAX_TAG_BYTES + ByteArrays.COPY_PADDING);
+                Math.toIntExact(stringBytes + valueBytes + (long) rowCount * MAX_TAG_BYTES + ByteArrays.COPY_PADDING);
         if (strings.length < requiredBytes) {
             strings = Arrays.copyOf(strings, requiredBytes + requiredBytes / 4);
         }
