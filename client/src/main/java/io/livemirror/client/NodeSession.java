@@ -34,6 +34,7 @@ final class NodeSession implements Connector.ConnectionListener {
     private long nextConnectMicros = Long.MIN_VALUE;
     private long clockOffsetMicros;
     private long keepAliveMicros;
+    private long batchIntervalMicros;
 
     NodeSession(int nodeId, SenderLoop loop) {
         this.nodeId = nodeId;
@@ -67,19 +68,16 @@ final class NodeSession implements Connector.ConnectionListener {
         return channel != null && channel.isWritable();
     }
 
-    boolean isConnected() {
-        return channel != null;
+    long getBatchIntervalMicros() {
+        return channel == null ? 0 : batchIntervalMicros;
     }
 
-    /** Returns whether it has sent a frame. */
-    boolean flushMessages() {
+    void flushMessages() {
         writeFrame();
-        if (channel == null || !hasUnflushedFrames) {
-            return false;
+        if (channel != null && hasUnflushedFrames) {
+            hasUnflushedFrames = false;
+            channel.flush();
         }
-        hasUnflushedFrames = false;
-        channel.flush();
-        return true;
     }
 
     @Override
@@ -138,6 +136,7 @@ final class NodeSession implements Connector.ConnectionListener {
                 channel == null ? Long.MIN_VALUE : clockOffsetMicros - (nowMicros - keepAliveMicros) / DRIFT_DIVISOR;
         clockOffsetMicros = Math.max(decayedMicros, keepAlive.nodeMicros() - nowMicros);
         keepAliveMicros = nowMicros;
+        batchIntervalMicros = keepAlive.batchIntervalMicros();
         if (channel == null) {
             channel = connection;
             connection.config().setWriteBufferWaterMark(QUEUE_LIMITS);

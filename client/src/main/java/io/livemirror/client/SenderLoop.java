@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -24,10 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs all senders of a client on one network thread, over one session per node. */
 final class SenderLoop implements SenderNetwork {
-    /** Batches that follow a frame this closely share the next one, because a packet costs far more than its bytes. */
-    private static final long MIN_FRAME_INTERVAL_NANOS = 250_000;
-
-    private static final int MEMBER_COUNT = 3;
 
     private final EventLoop eventLoop;
     private final Connector connector;
@@ -42,8 +37,8 @@ final class SenderLoop implements SenderNetwork {
     private final Queue<SourceSender> scheduledSenders = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isRunScheduled = new AtomicBoolean();
     private final Int2IntCounterMap connectionCounts = new Int2IntCounterMap(0);
-    private long nextFrameNanos = System.nanoTime();
-    private volatile int connectedNodeCount;
+
+    private volatile long batchIntervalMicros;
     private volatile boolean isClosed;
     private @Nullable String incarnationId;
     private DescribedHistory history = DescribedHistory.EMPTY;
@@ -137,8 +132,9 @@ final class SenderLoop implements SenderNetwork {
         }
     }
 
-    int computeSenderCountPerNode() {
-        return senders.size() * MEMBER_COUNT / Math.max(MEMBER_COUNT, connectedNodeCount);
+    /** Returns the longest interval between a source's batches that a node asks for. */
+    long getBatchIntervalMicros() {
+        return batchIntervalMicros;
     }
 
     void removeSender(long senderId, SourceSender sender) {
@@ -206,20 +202,16 @@ final class SenderLoop implements SenderNetwork {
     }
 
     private void runSenders() {
-        // The event loop would round this delay up to a millisecond.
-        LockSupport.parkNanos(nextFrameNanos - System.nanoTime());
-        long startNanos = System.nanoTime();
+
         isRunScheduled.set(false);
         for (int remaining = scheduledSenders.size(); remaining > 0; remaining--) {
             scheduledSenders.remove().advanceSending();
         }
-        int connectedCount = 0;
+        long intervalMicros = 0;
         for (NodeSession session : sessions.values()) {
-            connectedCount += session.isConnected() ? 1 : 0;
-            if (session.flushMessages()) {
-                nextFrameNanos = startNanos + MIN_FRAME_INTERVAL_NANOS;
-            }
+            intervalMicros = Math.max(intervalMicros, session.getBatchIntervalMicros());
+            session.flushMessages();
         }
-        connectedNodeCount = connectedCount;
+        batchIntervalMicros = intervalMicros;
     }
 }

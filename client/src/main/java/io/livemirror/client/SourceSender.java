@@ -12,6 +12,7 @@ import io.livemirror.protocol.ingest.StreamMessage;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class SourceSender implements EpochSender.Listener {
     private final SenderLoop loop;
     private final ProgressListener progressListener;
     private final EpochSender sender;
-    private final BatchCadence cadence = new BatchCadence();
+    private final BatchCadence cadence = new BatchCadence(new SplittableRandom());
     private @Nullable LivemirrorException failure;
     private boolean hasOpened;
     private boolean isScheduled;
@@ -108,7 +109,7 @@ final class SourceSender implements EpochSender.Listener {
     }
 
     synchronized boolean isBatchDue() {
-        return cadence.isBatchDue(loop.getMicros(), loop.computeSenderCountPerNode(), sender.getUnsavedBatchCount());
+        return cadence.isBatchDue(loop.getMicros(), loop.getBatchIntervalMicros(), sender.getUnsavedBatchCount());
     }
 
     void enqueueBatch(BatchHeader header, byte[] encodedBatch) {

@@ -36,7 +36,8 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
 
     /**
      * Returns false if a periodic {@link #heartbeat} should be skipped, so that its changes share the next one's batch: while
-     * several batches are unsaved, or the client has many writers. It is true 20 ms after the last batch at the latest.
+     * several batches are unsaved, or the nodes have many sources. It is true 27 ms after the last batch at the latest, or 250 ms
+     * while the cluster is behind.
      */
     public boolean isHeartbeatDue() {
         return sender.isBatchDue();

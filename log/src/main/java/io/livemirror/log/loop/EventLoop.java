@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A thread that runs submitted tasks in batches, each followed by one cycle of a state machine.
  *
- * <p>Under load, a {@link CyclePacer} spaces the cycles, and submitters do not wake the thread between them. Otherwise the
+ * <p>A cycle starts as soon as there is input, and takes all that has arrived, so batches grow with the load. An idle
  * loop sleeps until a task or a message of its poller arrives, or the state machine's deadline passes.
  */
 public final class EventLoop implements Executor, AutoCloseable {
@@ -80,7 +80,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     private void runCycles(LongSupplier cycle) {
         TimeSlice.FORWARDING.applyToCurrentThread();
         poller.bindToCurrentThread();
-        CyclePacer pacer = new CyclePacer(System.nanoTime());
+
         try {
             while (!closed) {
                 long startNanos = System.nanoTime();
@@ -91,10 +91,10 @@ public final class EventLoop implements Executor, AutoCloseable {
                 long flushedNanos = System.nanoTime();
                 ChangeStage.LOG_CYCLE.recordDelay(flushedNanos - startNanos);
 
-                long pauseNanos = pacer.recordCycle(startNanos, flushedNanos) - flushedNanos;
                 long remainingNanos = delayNanos - (flushedNanos - endNanos);
-                boolean hasNearDeadline = remainingNanos < MAX_PARK_NANOS && tasks.isEmpty();
-                LockSupport.parkNanos(hasNearDeadline ? Math.max(pauseNanos, remainingNanos) : pauseNanos);
+                if (remainingNanos < MAX_PARK_NANOS && tasks.isEmpty()) {
+                    LockSupport.parkNanos(remainingNanos);
+                }
                 idle.set(true);
                 poller.receiveMessages(tasks.isEmpty() && !closed ? endNanos + delayNanos - System.nanoTime() : 0);
                 idle.set(false);

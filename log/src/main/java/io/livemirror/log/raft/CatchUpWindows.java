@@ -9,11 +9,13 @@ import org.agrona.collections.Int2IntCounterMap;
 final class CatchUpWindows {
     private static final int BYTES_PER_PEER = 4 << 20;
 
-    private final Int2IntCounterMap laggingCountsByNode = new Int2IntCounterMap(0);
+    private Int2IntCounterMap laggingCountsByNode = new Int2IntCounterMap(0);
+    private Int2IntCounterMap previousCountsByNode = new Int2IntCounterMap(0);
 
-    /** Starts a new count, which all leaderships then add to before the next message is sent. */
-    void clear() {
-        laggingCountsByNode.clear();
+    /** Starts a new count, which each leadership adds to at its next tick. */
+    void startInterval() {
+        previousCountsByNode = laggingCountsByNode;
+        laggingCountsByNode = new Int2IntCounterMap(0);
     }
 
     void addLaggingMember(int nodeId) {
@@ -21,6 +23,7 @@ final class CatchUpWindows {
     }
 
     int getWindowBytes(int nodeId) {
-        return BYTES_PER_PEER / Math.max(1, laggingCountsByNode.get(nodeId));
+        return BYTES_PER_PEER
+                / Math.max(1, Math.max(laggingCountsByNode.get(nodeId), previousCountsByNode.get(nodeId)));
     }
 }

@@ -117,7 +117,7 @@ final class Delegation {
         for (Peer peer : peers) {
             if (peer.nodeId == senderId) {
                 peer.durableIndex = notice.durableIndex();
-                peer.digests.addReport(notice.durableIndex(), notice.digest());
+                peer.digests.addReport(notice.durableIndex(), notice.digest(), log);
                 peer.lastIndex = notice.lastIndex();
                 peer.flags = notice.flags();
                 peer.contactNanos = node.getNowNanos();
@@ -150,7 +150,12 @@ final class Delegation {
     }
 
     boolean hasUnconfirmedPeer() {
-        return peers.stream().anyMatch(peer -> !peer.hasFlag(MemberFlags.CONFIRMED));
+        for (Peer peer : peers) {
+            if (!peer.hasFlag(MemberFlags.CONFIRMED)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     int countPeersWithFlag(int flag) {

@@ -8,16 +8,25 @@ final class DigestMatcher {
     private static final int MAX_REPORT_COUNT = 64;
 
     private final Deque<Report> reports = new ArrayDeque<>();
+
+    /** Saves the cache misses of the queue, which is usually empty. */
+    private boolean hasWaitingReports;
+
     private long matchedIndex;
 
     private record Report(long index, long digest) {}
 
     /** Records that the peer has stored the entries up to {@code index}, where its log has {@code digest}. */
-    void addReport(long index, long digest) {
+    void addReport(long index, long digest, GroupLog log) {
         if (digest == 0) {
             matchedIndex = Math.max(matchedIndex, index);
             return;
         }
+        if (!hasWaitingReports && index <= log.getLastIndex()) {
+            matchReport(index, digest, log);
+            return;
+        }
+        hasWaitingReports = true;
         while (!reports.isEmpty() && reports.getLast().index() >= index) {
             reports.removeLast();
         }
@@ -32,12 +41,17 @@ final class DigestMatcher {
 
     /** Returns the highest reported index up to which the peer's entries cannot differ from those of {@code log}. */
     long computeMatchedIndex(GroupLog log) {
-        while (!reports.isEmpty() && reports.getFirst().index() <= log.getLastIndex()) {
+        while (hasWaitingReports && reports.getFirst().index() <= log.getLastIndex()) {
             Report report = reports.removeFirst();
-            if (log.getDigest(report.index()) == report.digest()) {
-                matchedIndex = Math.max(matchedIndex, report.index());
-            }
+            hasWaitingReports = !reports.isEmpty();
+            matchReport(report.index(), report.digest(), log);
         }
         return matchedIndex;
+    }
+
+    private void matchReport(long index, long digest, GroupLog log) {
+        if (log.getDigest(index) == digest) {
+            matchedIndex = Math.max(matchedIndex, index);
+        }
     }
 }

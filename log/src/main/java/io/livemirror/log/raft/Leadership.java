@@ -192,7 +192,7 @@ final class Leadership {
             // In a delegated log, a follower can be ahead.
             long index = Math.min(result.index(), log.getLastIndex());
             follower.matchIndex = Math.max(follower.matchIndex, index);
-            follower.digests.addReport(result.index(), result.digest());
+            follower.digests.addReport(result.index(), result.digest(), log);
             follower.windowStartIndex = Math.max(follower.windowStartIndex, index);
             follower.nextIndex = Math.max(follower.nextIndex, index + 1);
         } else if (result.sequence() >= follower.rewindSequence) {

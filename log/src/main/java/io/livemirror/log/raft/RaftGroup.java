@@ -444,8 +444,11 @@ public final class RaftGroup {
     }
 
     void onMessage(int senderId, Message message) {
-        changed |= !reportsOnlyProgress(senderId, message);
-        markProgressed();
+        if (!reportsOnlyProgress(senderId, message)) {
+            markChanged();
+        } else if (!reportsOnlyCommittedEntries(message)) {
+            markProgressed();
+        }
         if (message instanceof Message.VoteRequest request) {
             if (leadership != null && leadership.hasRemoved(senderId)) {
                 send(senderId, new Message.Remove(groupId, getTerm(), commitIndex));
@@ -478,8 +481,31 @@ public final class RaftGroup {
     private boolean reportsOnlyProgress(int senderId, Message message) {
         return message.term() == getTerm()
                 && switch (message) {
+                    case Message.Append append ->
+                        leaderKnown
+                                && caughtUp
+                                && isConfirmed()
+                                && append.entries().isEmpty()
+                                && append.snapshot() == null;
                     case Message.Notice notice -> delegation != null && delegation.hasSameState(senderId, notice);
                     case Message.AppendResult result -> leadership != null && leadership.hasSameState(senderId, result);
+                    default -> false;
+                };
+    }
+
+    /** The third member's report of a batch changes no decision, if the writer supplies that member and none awaits confirmation. */
+    private boolean reportsOnlyCommittedEntries(Message message) {
+        return isDelegated()
+                && switch (message) {
+                    case Message.Notice notice ->
+                        MemberFlags.contains(notice.flags(), MemberFlags.DIRECT)
+                                && notice.durableIndex() <= commitIndex
+                                && notice.lastIndex() <= log.getLastIndex();
+                    case Message.AppendResult result ->
+                        MemberFlags.contains(result.flags(), MemberFlags.DIRECT)
+                                && result.index() <= commitIndex
+                                && delegation != null
+                                && !delegation.hasUnconfirmedPeer();
                     default -> false;
                 };
     }

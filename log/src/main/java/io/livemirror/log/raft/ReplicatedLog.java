@@ -51,6 +51,7 @@ public final class ReplicatedLog implements Closeable {
     private final Queue<RaftGroup> changedGroups = new ArrayDeque<>();
     private final WriteAheadLog.Listener walListener = new DurabilityListener();
     private final CatchUpWindows catchUpWindows = new CatchUpWindows();
+    private final TickSlots tickSlots = new TickSlots();
     private final IntHashSet refusingPeerIds = new IntHashSet();
 
     private final TransferSchedule transferSchedule;
@@ -139,10 +140,11 @@ public final class ReplicatedLog implements Closeable {
     /** Runs timers, processes the changed groups and starts their I/O. Returns the nanoseconds to the next timer. */
     public long runCycle() {
         long nowNanos = getNowNanos();
+        long slotDelayNanos = tickSlots.tickDueGroups(nowNanos);
         if (nowNanos - nextTickNanos >= 0) {
             nextTickNanos = nowNanos + options.getHeartbeatNanos();
             nextDeadlineNanos = nowNanos;
-            tick();
+            slotDelayNanos = tick(nowNanos);
         }
         if (nowNanos - nextDeadlineNanos >= 0) {
             nextDeadlineNanos = nextTickNanos;
@@ -155,7 +157,7 @@ public final class ReplicatedLog implements Closeable {
         }
         outbox.flush();
         wal.flush(walListener);
-        return nextDeadlineNanos - nowNanos;
+        return Math.min(slotDelayNanos, nextDeadlineNanos - nowNanos);
     }
 
     public int getNodeId() {
@@ -347,16 +349,18 @@ public final class ReplicatedLog implements Closeable {
         return wal.countBytesSince(group.getLog().getFirstPosition());
     }
 
-    private void tick() {
+    /** Returns the nanoseconds until the next groups must tick. */
+    private long tick(long nowNanos) {
         diskStalled = wal.getWriteAgeNanos() > options.electionTimeoutNanos();
+        catchUpWindows.startInterval();
 
-        catchUpWindows.clear();
         long firstPosition = wal.getEndPosition();
         // The first group that wants a transfer gets it. A small one lets a restarted successor compile its code.
         List<RaftGroup> smallestFirst = new ArrayList<>(groups.values());
         smallestFirst.sort(Comparator.comparingLong(group -> group.getLog().computeMeanEntryBytes()));
+        tickSlots.startInterval(smallestFirst, nowNanos, options.getHeartbeatNanos());
+        long slotDelayNanos = tickSlots.tickDueGroups(nowNanos);
         for (RaftGroup group : smallestFirst) {
-            group.tick();
             GroupLog log = group.getLog();
             firstPosition = Math.min(firstPosition, log.getFirstPosition());
         }
@@ -365,6 +369,7 @@ public final class ReplicatedLog implements Closeable {
         startRelocation();
         wal.release(firstPosition);
         wal.terminateIdleLog(options.getHeartbeatNanos() / 2);
+        return slotDelayNanos;
     }
 
     private final class Receiver implements MessageReceiver {

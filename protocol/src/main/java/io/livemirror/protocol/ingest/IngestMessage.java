@@ -1,5 +1,6 @@
 package io.livemirror.protocol.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
@@ -120,8 +121,14 @@ public sealed interface IngestMessage {
         public static final int TARGET_BYTES = 128 << 10;
     }
 
-    /** Tells a client every 100 ms that the node is running, and gives the node's monotonic clock. */
-    record KeepAlive(long nodeMicros) implements IngestMessage {}
+    /**
+     * Tells a client every 100 ms that the node is running, and gives the node's monotonic clock.
+     *
+     * @param batchIntervalMicros the time between two small batches of one source that the node can afford. Release 0.6.0 sends none.
+     */
+    record KeepAlive(
+            long nodeMicros,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long batchIntervalMicros) implements IngestMessage {}
 
     /**
      * The first SCRAM-SHA-256 message of each side. A client that has a password and no TLS exchanges these before its

@@ -360,7 +360,8 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             announcedNodes = catalog.nodes();
             var _ = socket.write(createDirectory(catalog, 0));
         }
-        var _ = socket.writeAndFlush(new IngestMessage.KeepAlive(host.getSteadyMicros()));
+        var _ = socket.writeAndFlush(
+                new IngestMessage.KeepAlive(host.getSteadyMicros(), host.getBatchIntervalMicros()));
     }
 
     private static String formatAddress(NodeDefinition node) {

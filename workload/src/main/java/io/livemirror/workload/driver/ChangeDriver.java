@@ -186,7 +186,7 @@ public final class ChangeDriver implements AutoCloseable {
             return false;
         }
         long limitMicros = Math.min(Timestamps.getCurrentMicros(), endMicros);
-        boolean hasBacklog = limitMicros - previousMicros >= SourceFeed.MAX_BATCH_MICROS;
+        boolean hasBacklog = limitMicros - previousMicros >= feed.getMaxBatchMicros();
         if (!hasBacklog && !feed.getDestination().isHeartbeatDue()) {
             return false;
         }

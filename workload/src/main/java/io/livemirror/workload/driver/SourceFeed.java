@@ -13,13 +13,17 @@ import org.jspecify.annotations.Nullable;
 /** Connects one source's generator to its destination. Its methods exclude each other. */
 public final class SourceFeed {
     /** Bounds one batch, so that a thread that is behind still alternates between its sources. */
-    static final long MAX_BATCH_MICROS = 25 * Timestamps.MICROS_PER_MILLI;
+    private static final long MAX_BATCH_MICROS = 20 * Timestamps.MICROS_PER_MILLI;
+
+    /** The batch of a slow source may be longer, until it has about this many changes. */
+    private static final int SMALL_BATCH_CHANGE_COUNT = 256;
 
     /** The rate that one thread generates and encodes in less than half of its time. */
     static final long CHANGES_PER_SECOND_PER_THREAD = 600_000;
 
     private final Workload workload;
     private final int sourceIndex;
+    private final long maxBatchMicros;
     private final SourceGenerator generator;
     private volatile ChangeDestination destination;
     private ChangeSink sink;
@@ -32,6 +36,9 @@ public final class SourceFeed {
     public SourceFeed(Workload workload, int sourceIndex, ChangeDestination destination) {
         this.workload = workload;
         this.sourceIndex = sourceIndex;
+        double changesPerMicro = Math.max(SMALL_BATCH_CHANGE_COUNT, workload.getSourceRate(sourceIndex))
+                / (double) Timestamps.MICROS_PER_SECOND;
+        maxBatchMicros = Math.max(MAX_BATCH_MICROS, (long) (SMALL_BATCH_CHANGE_COUNT / changesPerMicro));
         this.generator = new SourceGenerator(workload, sourceIndex);
         this.destination = destination;
         this.sink = createSink(destination);
@@ -57,6 +64,10 @@ public final class SourceFeed {
 
     ChangeDestination getDestination() {
         return destination;
+    }
+
+    long getMaxBatchMicros() {
+        return maxBatchMicros;
     }
 
     boolean isPaused() {
@@ -112,7 +123,7 @@ public final class SourceFeed {
     /** Sends one batch of the transactions that are due at {@code limitMicros}, unless the source is paused. */
     synchronized void sendBatch(long limitMicros) {
         if (!paused && limitMicros > positionMicros) {
-            sendUntil(Math.min(limitMicros, positionMicros + MAX_BATCH_MICROS), sink);
+            sendUntil(Math.min(limitMicros, positionMicros + getMaxBatchMicros()), sink);
         }
     }
 

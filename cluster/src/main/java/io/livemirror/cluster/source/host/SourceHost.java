@@ -149,8 +149,14 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
         }
 
         @Override
-        public long getThreadCpuNanos() {
-            return THREADS.getCurrentThreadCpuTime();
+        public long measureTask(Runnable task, boolean isExact) {
+            long startNanos = readClock(isExact);
+            task.run();
+            return readClock(isExact) - startNanos;
+        }
+
+        private static long readClock(boolean isExact) {
+            return isExact ? THREADS.getCurrentThreadCpuTime() : System.nanoTime();
         }
     }
 
@@ -185,8 +191,7 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
 
     /** See {@link SourceNode#receiveFrame}. */
     public void receiveFrame(SenderLink link, IngestMessage.Frame frame, Runnable handledListener) {
-        node.receiveFrame(link, frame);
-        loop.execute(handledListener);
+        node.receiveFrame(link, frame, handledListener);
     }
 
     public LagAnalyzer getLagAnalyzer() {
@@ -195,6 +200,11 @@ public final class SourceHost implements IngestService, ServingStores, AutoClose
 
     public int getNodeId() {
         return node.getNodeId();
+    }
+
+    /** Returns the time between two small batches of one source that this node can afford. */
+    public long getBatchIntervalMicros() {
+        return node.getBatchInterval().getMicros();
     }
 
     public long getSteadyMicros() {

@@ -91,6 +91,8 @@ public final class SourceNode implements IngestService, ServingStores {
     private final WarmUpMonitor warmUp = new WarmUpMonitor();
     private final SaveMonitor saveMonitor;
     private final ObjectService objects;
+    private final FrameQueue frames = new FrameQueue();
+    private final BatchInterval batchInterval;
     private final Set<SenderLink> senderLinks = new LinkedHashSet<>();
 
     private final Map<Integer, SourceReplica> replicas = new LinkedHashMap<>();
@@ -122,6 +124,7 @@ public final class SourceNode implements IngestService, ServingStores {
         saveMonitor = new SaveMonitor(clock.getMicros());
         catalog = catalogs.getCatalog();
         firstNewSourceId = catalog.nextId();
+        batchInterval = new BatchInterval(options.replayThreadCount());
         boolean replicated = catalog.sources().values().stream()
                 .allMatch(source -> source.placement().logNodeIds().size() > 1);
         log = new ReplicatedLog(environment, transport, options.log(), replicated);
@@ -189,8 +192,8 @@ public final class SourceNode implements IngestService, ServingStores {
         return stream;
     }
 
-    /** Validates the small batches of a sender's frame on the calling thread, and passes it to the log thread. */
-    public void receiveFrame(SenderLink link, IngestMessage.Frame frame) {
+    /** Validates the small batches of a sender's frame on the calling thread, and passes it to the log thread, which then runs {@code handledListener}. */
+    public void receiveFrame(SenderLink link, IngestMessage.Frame frame, Runnable handledListener) {
         long arrivalMicros = clock.getMicros();
         List<IncomingMessage> messages = new ArrayList<>(frame.envelopes().size());
         for (Envelope envelope : frame.envelopes()) {
@@ -200,14 +203,7 @@ public final class SourceNode implements IngestService, ServingStores {
         }
         logExecutor.execute(() -> {
             senderLinks.add(link);
-            for (IncomingMessage message : messages) {
-                SourceReplica replica = replicas.get(message.getSourceId());
-                if (replica != null && replica.getGroup().isMember()) {
-                    replica.getIngest().receiveMessage(message);
-                } else {
-                    message.redirectSender(catalog);
-                }
-            }
+            frames.addFrame(messages, handledListener);
         });
     }
 
@@ -216,6 +212,18 @@ public final class SourceNode implements IngestService, ServingStores {
     public SenderPosition getSavedPosition(int sourceId) {
         SourceReplica replica = replicas.get(sourceId);
         return replica == null ? SenderPosition.NONE : replica.getSavedPosition();
+    }
+
+    private void handleMessage(IncomingMessage message) {
+        SourceReplica replica = replicas.get(message.getSourceId());
+        if (replica != null && replica.getGroup().isMember()) {
+            replica.getIngest().receiveMessage(message);
+            if (message.hasBatch()) {
+                batchInterval.recordBatch(message.getSourceId());
+            }
+        } else {
+            message.redirectSender(catalog);
+        }
     }
 
     @Override
@@ -244,8 +252,10 @@ public final class SourceNode implements IngestService, ServingStores {
         }
         saveMonitor.addSample(log.canSave(), clock.getMicros());
 
+        batchInterval.advanceWindow(clock.getMicros());
+        boolean hasMoreFrames = frames.drainMessages(this::handleMessage);
         long logDelayNanos = Math.min(replayEnvironment.pacer().runCycle(), log.runCycle());
-        logDelayNanos = Math.min(logDelayNanos, flushSenderLinks());
+        logDelayNanos = Math.min(hasMoreFrames ? 0 : logDelayNanos, flushSenderLinks());
         List<SnapshotLease> retainedLeases = pins.findRetainedLeases();
         if (retainedLeases != null) {
             objects.setRetainedLeases(retainedLeases);
@@ -270,6 +280,10 @@ public final class SourceNode implements IngestService, ServingStores {
     /** {@code meter} must not block. */
     public void setWarmUpMeter(Supplier<WarmUpWork> meter) {
         warmUp.setMeter(meter);
+    }
+
+    BatchInterval getBatchInterval() {
+        return batchInterval;
     }
 
     WarmUpMonitor getWarmUp() {

@@ -10,6 +10,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.log.raft.RaftGroup;
 import io.livemirror.log.wal.LogEntry;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one source's batches into entries at the end of this member's log. For the log thread. */
@@ -22,6 +23,10 @@ final class BatchAppender {
 
     /** The newest catalog that this member has seen without a definition that the log lacks. */
     private @Nullable Catalog loggedCatalog;
+
+    private long comparedDefinitionVersion;
+    private @Nullable Map<Integer, Integer> comparedTableVersions;
+    private boolean isLogAhead;
 
     BatchAppender(RaftGroup group, LogTail tail, IngestEnvironment environment, MemoryAdmission admission) {
         this.admission = admission;
@@ -119,6 +124,9 @@ final class BatchAppender {
                 || valid.header().getLastSequence() <= state.progress().sequence()) {
             return batch.error == null;
         }
+        if (valid.isCurrent() && isAlreadyChecked(valid.catalog(), catalog, state)) {
+            return true;
+        }
         // A part of a large DDL transaction does not name its catalog version.
         for (var written : valid.tables()) {
             if (ControlWriter.isLoggedAhead(state, catalog, written.tableId())) {
@@ -148,6 +156,22 @@ final class BatchAppender {
             batch.isErrorTemporary = true;
         }
         return false;
+    }
+
+    /** Returns whether validation has used {@code catalog}, and the log has exactly its definitions. */
+    @SuppressWarnings("ReferenceEquality") // Comparing their contents would cost more than the checks that this saves.
+    private boolean isAlreadyChecked(Catalog validatedCatalog, Catalog catalog, SourceState state) {
+        if (validatedCatalog != catalog || catalog.definitionVersion() > state.catalogVersion()) {
+            return false;
+        }
+        if (comparedDefinitionVersion != catalog.definitionVersion()
+                || comparedTableVersions != state.tableVersions()) {
+            comparedDefinitionVersion = catalog.definitionVersion();
+            comparedTableVersions = state.tableVersions();
+            isLogAhead = state.tableVersions().keySet().stream()
+                    .anyMatch(tableId -> ControlWriter.isLoggedAhead(state, catalog, tableId));
+        }
+        return !isLogAhead;
     }
 
     private static boolean hasDefinitions(SourceState state, ValidBatch valid) {

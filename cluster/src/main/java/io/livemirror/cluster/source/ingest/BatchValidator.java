@@ -31,6 +31,7 @@ final class BatchValidator implements SchemaResolver {
     private final IntArrayList changedTableIds = new IntArrayList();
     private final Map<NameReuse, BitSet> transactionsByReuse = new HashMap<>();
     private int rowCount;
+    private boolean hasCurrentVersions = true;
 
     BatchValidator(Catalog catalog) {
         this.catalog = catalog;
@@ -59,6 +60,7 @@ final class BatchValidator implements SchemaResolver {
                 tables,
                 transactionsByReuse,
                 catalog,
+                hasCurrentVersions && transactionsByReuse.isEmpty(),
                 kept);
     }
 
@@ -90,6 +92,7 @@ final class BatchValidator implements SchemaResolver {
                     SqlState.UNDEFINED_TABLE,
                     "the catalog has no tableId=%d with schemaVersion=%d".formatted(tableId, minimumVersion));
         }
+        hasCurrentVersions &= table != null && table.schema().version() == minimumVersion;
         return table == null ? null : table.schema();
     }
 }

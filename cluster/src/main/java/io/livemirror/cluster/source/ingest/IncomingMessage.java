@@ -51,6 +51,10 @@ public final class IncomingMessage {
         return envelope.sourceId();
     }
 
+    public boolean hasBatch() {
+        return batch != null;
+    }
+
     /** Answers on a node that holds no log of the source. */
     public void redirectSender(Catalog catalog) {
         SourceDefinition source = catalog.sources().get(getSourceId());

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param changedTableIds those of {@code tables} that have not been dropped
  * @param rowCount the number of rows that the changes store
  * @param transactionsByReuse the indexes of the transactions that may use each reused name
+ * @param isCurrent whether it was written with the definitions of {@code catalog}, and uses no reused name
  * @param decoded the result of validation, if it is kept for this node's own replay
  */
 record ValidBatch(
@@ -27,9 +28,10 @@ record ValidBatch(
         List<WrittenTable> tables,
         Map<NameReuse, BitSet> transactionsByReuse,
         Catalog catalog,
+        boolean isCurrent,
         @Nullable ChangeBatch decoded) {
     ValidBatch withoutDecoded() {
         return new ValidBatch(
-                header, changeCounts, changedTableIds, rowCount, tables, transactionsByReuse, catalog, null);
+                header, changeCounts, changedTableIds, rowCount, tables, transactionsByReuse, catalog, isCurrent, null);
     }
 }

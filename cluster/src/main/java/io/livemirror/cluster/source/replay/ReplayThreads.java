@@ -15,6 +15,6 @@ public interface ReplayThreads {
     /** Starts {@code task} on an idle thread of normal priority, or discards it. */
     void offerTask(Runnable task);
 
-    /** Returns the CPU time of the calling thread, which runs a task. */
-    long getThreadCpuNanos();
+    /** Runs {@code task} on the calling thread, and returns its CPU time. Unless {@code isExact}, that may be its duration. */
+    long measureTask(Runnable task, boolean isExact);
 }

@@ -36,6 +36,11 @@ import org.jspecify.annotations.Nullable;
 final class Replayer implements StoreListener {
     private static final ThreadLocal<DecodeArrays> DECODE_ARRAYS = ThreadLocal.withInitial(DecodeArrays::new);
 
+    /** Reading a thread's CPU time is a system call, so only this many tasks after a long one do that. */
+    private static final int EXACT_TASK_COUNT = 16;
+
+    private static final long LONG_TASK_NANOS = 500_000;
+
     private final int sourceId;
     private final ReplayEnvironment environment;
     private final Listener listener;
@@ -45,6 +50,7 @@ final class Replayer implements StoreListener {
     private final AtomicLong cpuNanos = new AtomicLong();
     private @Nullable SourceStore store;
     private volatile ReplayThreads.Priority priority = ReplayThreads.Priority.CATCH_UP;
+    private volatile int exactTaskCount;
     private volatile boolean hasPendingTick;
     private volatile boolean isPaused;
     private boolean closed;
@@ -138,9 +144,10 @@ final class Replayer implements StoreListener {
     }
 
     private void runMeasured(Runnable task) {
-        long startNanos = environment.replayThreads().getThreadCpuNanos();
-        task.run();
-        cpuNanos.addAndGet(environment.replayThreads().getThreadCpuNanos() - startNanos);
+        int remainingCount = exactTaskCount;
+        long taskNanos = environment.replayThreads().measureTask(task, remainingCount > 0);
+        cpuNanos.addAndGet(taskNanos);
+        exactTaskCount = taskNanos > LONG_TASK_NANOS ? EXACT_TASK_COUNT : Math.max(0, remainingCount - 1);
     }
 
     void submit(Work work) {

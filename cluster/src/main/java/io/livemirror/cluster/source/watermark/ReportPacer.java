@@ -13,6 +13,10 @@ final class ReportPacer {
     private static final long MAX_LIVE_AGE_MICROS = 100_000;
 
     private static final int MIN_INTERVAL_DIVISOR = 4;
+
+    /** Earlier than this, a needless wake-up costs less than visiting the replicas in each cycle. */
+    private static final long MAX_LOOKAHEAD_MICROS = 500;
+
     private static final long NO_LIVE_REPLICA = Long.MAX_VALUE;
 
     private final Collection<ReplicaReport> replicas;
@@ -27,13 +31,13 @@ final class ReportPacer {
     /** Returns a time until which no report is due, unless a replica changes. */
     long computeDueMicros(long tickMicros, long nowMicros, long wallMicros) {
         long earliestMicros = sentMicros + tickMicros / MIN_INTERVAL_DIVISOR;
-        if (nowMicros < earliestMicros) {
+        if (earliestMicros - nowMicros > MAX_LOOKAHEAD_MICROS) {
             return earliestMicros;
         }
         long lowestMicros = findLowestLiveWatermark(wallMicros);
         boolean isComparable = lowestMicros != NO_LIVE_REPLICA && sentWatermarkMicros != NO_LIVE_REPLICA;
         long advanceMicros = isComparable ? Math.max(0, lowestMicros - sentWatermarkMicros) : tickMicros;
-        return sentMicros + 2 * tickMicros - advanceMicros;
+        return Math.max(earliestMicros, sentMicros + 2 * tickMicros - advanceMicros);
     }
 
     void recordReport(long nowMicros, long wallMicros) {

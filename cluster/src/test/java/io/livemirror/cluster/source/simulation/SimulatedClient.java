@@ -214,7 +214,7 @@ final class SimulatedClient implements SenderNetwork, EpochSender.Listener {
             scheduler.schedule(requestNanos - scheduler.getNowNanos(), () -> {
                 if (isOpen) {
                     process.runTask(() -> process.sourceNode.receiveFrame(
-                            this, new IngestMessage.Frame(offsetMicros, List.of(envelope))));
+                            this, new IngestMessage.Frame(offsetMicros, List.of(envelope)), () -> {}));
                 }
             });
         }

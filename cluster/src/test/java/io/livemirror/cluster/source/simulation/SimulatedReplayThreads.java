@@ -46,8 +46,10 @@ final class SimulatedReplayThreads implements ReplayThreads {
     public void offerTask(Runnable task) {}
 
     @Override
-    public long getThreadCpuNanos() {
-        return cpuNanos;
+    public long measureTask(Runnable task, boolean isExact) {
+        long startNanos = cpuNanos;
+        task.run();
+        return cpuNanos - startNanos;
     }
 
     /** Returns a store in which each change takes a step of {@link SimulatedNode#replayNanosPerChange}. */

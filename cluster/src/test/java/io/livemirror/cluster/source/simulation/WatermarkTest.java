@@ -220,6 +220,12 @@ class WatermarkTest {
             cluster.waitUntil("the source has a leader", cluster::isSettled);
             cluster.scheduler.runFor(2 * Scheduler.SECOND);
             cluster.getNode(3).maximumReplayNanos = 1_000 * Scheduler.SECOND;
+            // The log thread applies heartbeats until a task of the store is stuck.
+            SimulatedReplayThreads replayThreads = cluster.getNode(3).process.replayThreads;
+            replayThreads.taskCount = 0;
+            while (replayThreads.taskCount == 0) {
+                cluster.scheduler.runFor(Scheduler.MILLISECOND);
+            }
             cluster.scheduler.runFor(Scheduler.SECOND);
             setClockOffset(cluster, -4_000_000);
             cluster.scheduler.runFor(2 * Scheduler.SECOND);
