@@ -59,10 +59,11 @@ public record TableBinding(
                 .orElse(0);
     }
 
-    /** Returns whether the source fills {@code mirrored} from a column of exactly its type. */
+    /** Returns whether the source fills {@code mirrored} from a column of exactly its type, in any collation. */
     public boolean hasType(ColumnSchema mirrored) {
         Column column = findColumn(mirrored.id());
-        return column != null && column.type.equals(mirrored.type());
+        return column != null
+                && column.type.removeCollation().equals(mirrored.type().removeCollation());
     }
 
     public TableBinding withReleasedColumnIds(Set<Integer> columnIds) {

@@ -218,4 +218,9 @@ public record DataType(
             default -> kind.getSqlName() + "(" + precision + ")";
         };
     }
+
+    /** Returns whether release 0.6.0 could not read this type, or would sort it otherwise. */
+    public boolean needsLevel5() {
+        return details instanceof Collation collation && collation.needsLevel5();
+    }
 }

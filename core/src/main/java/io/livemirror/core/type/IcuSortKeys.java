@@ -1,10 +1,10 @@
 package io.livemirror.core.type;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.ibm.icu.text.Collator;
+import com.ibm.icu.text.RuleBasedCollator;
 import com.ibm.icu.util.ULocale;
-import java.nio.ByteBuffer;
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.error.SqlState;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +18,7 @@ final class IcuSortKeys {
             .collect(Collectors.toUnmodifiableSet());
 
     /** A shared collator would serialize its callers on a lock. */
-    private static final ThreadLocal<Map<String, Collator>> COLLATORS = ThreadLocal.withInitial(HashMap::new);
+    private static final ThreadLocal<Map<Collation, Collator>> COLLATORS = ThreadLocal.withInitial(HashMap::new);
 
     private IcuSortKeys() {}
 
@@ -26,15 +26,36 @@ final class IcuSortKeys {
         return languageTag.equals("und") || LOCALES.contains(languageTag);
     }
 
-    /** Returns ICU's key, which ends with its only zero byte, followed by {@code text}, which breaks ties as in PostgreSQL. */
-    static byte[] computeKey(String languageTag, String text) {
-        Collator collator =
-                COLLATORS.get().computeIfAbsent(languageTag, tag -> Collator.getInstance(ULocale.forLanguageTag(tag)));
-        byte[] key = collator.getCollationKey(text).toByteArray();
-        byte[] bytes = text.getBytes(UTF_8);
-        return ByteBuffer.allocate(key.length + bytes.length)
-                .put(key)
-                .put(bytes)
-                .array();
+    static String toLanguageTag(String locale) {
+        return locale.isEmpty() || locale.contains("_") || locale.contains("@")
+                ? new ULocale(locale).toLanguageTag()
+                : locale;
+    }
+
+    /** Returns a key that ends with its only zero byte. */
+    static byte[] computeKey(Collation collation, String text) {
+        return getCollator(collation).getCollationKey(text).toByteArray();
+    }
+
+    static int compareTexts(Collation collation, String left, String right) {
+        return getCollator(collation).compare(left, right);
+    }
+
+    private static Collator getCollator(Collation collation) {
+        return COLLATORS.get().computeIfAbsent(collation, IcuSortKeys::createCollator);
+    }
+
+    private static Collator createCollator(Collation collation) {
+        try {
+            Collator standard = Collator.getInstance(ULocale.forLanguageTag(collation.icuLocale()));
+            return collation.icuRules() == null
+                    ? standard
+                    : new RuleBasedCollator(((RuleBasedCollator) standard).getRules() + collation.icuRules());
+        } catch (Exception e) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "ICU does not support collation \"%s\": %s".formatted(collation.name(), e.getMessage()),
+                    e);
+        }
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.KeyComparisons;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
@@ -28,7 +29,7 @@ public final class ValueOrder {
 
     /** Returns whether each stored value of {@code type} is its own key. */
     public static boolean isIdentity(DataType type) {
-        return findIcuLocale(type) == null
+        return findSortingCollation(type) == null
                 && switch (type.kind()) {
                     case CITEXT, MONEY, INET, CIDR, ENUM -> false;
                     case REAL, DOUBLE, INTERVAL, JSONB, ARRAY, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
@@ -60,8 +61,23 @@ public final class ValueOrder {
         return hasDistinctEqualTexts(type) ? getEqualityType(type) : type.getStoredType();
     }
 
-    private static @Nullable String findIcuLocale(DataType type) {
-        return type.details() instanceof Collation collation ? collation.icuLocale() : null;
+    /** Returns the collation of {@code type}, or null if it sorts by code point. */
+    private static @Nullable Collation findSortingCollation(DataType type) {
+        return type.details() instanceof Collation collation && !collation.sortsByCodePoint() ? collation : null;
+    }
+
+    /** Returns the collation of {@code type} if that alone keeps its stored values from being their keys, and otherwise null. */
+    private static @Nullable Collation findDirectCollation(DataType type) {
+        return type.kind() == TypeKind.TEXT
+                        || type.kind() == TypeKind.VARCHAR
+                        || (type.kind() == TypeKind.CHAR && type.precision() != DataType.UNSPECIFIED)
+                ? findSortingCollation(type)
+                : null;
+    }
+
+    /** Returns whether {@link #compare} is much faster on {@code type} than computing both keys. */
+    public static boolean hasExpensiveKeys(DataType type) {
+        return findDirectCollation(type) != null;
     }
 
     /** Returns whether PostgreSQL can sort and group the type. */
@@ -118,6 +134,10 @@ public final class ValueOrder {
         if (type.kind() == TypeKind.INTERVAL) {
             return toIntervalKeys(Vectors.toBytes(vector, rowCount), rowCount);
         }
+        Collation collation = findDirectCollation(type);
+        if (collation != null) {
+            return toCollationKeys(collation, vector, rowCount);
+        }
         boolean isIdentity = isIdentity(type);
         if (isIdentity
                 && (type.kind() != TypeKind.NUMERIC
@@ -135,6 +155,19 @@ public final class ValueOrder {
         return isIdentity
                 ? Values.createVector(type, keys, rowCount)
                 : Values.createBytesVector(keys, rowCount, vector.nulls());
+    }
+
+    /** Computes the key of each dictionary entry once. */
+    private static BytesVector toCollationKeys(Collation collation, ColumnVector texts, int rowCount) {
+        if (texts instanceof DictionaryVector codes && codes.dictionarySize() < rowCount) {
+            BytesVector keys = toCollationKeys(collation, codes.dictionary(), codes.dictionarySize());
+            return new DictionaryVector(codes.codes(), codes.nulls(), keys, codes.dictionarySize()).flatten(rowCount);
+        }
+        @Nullable Object[] keys = new Object[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            keys[rowIndex] = texts.isNull(rowIndex) ? null : collation.computeKey(Values.copyBytes(texts, rowIndex));
+        }
+        return Values.createBytesVector(keys, rowCount, texts.nulls());
     }
 
     /** Returns the result of {@link #encodeNumeric} for each row. */
@@ -198,6 +231,10 @@ public final class ValueOrder {
         if (type.kind() == TypeKind.NUMERIC) {
             return NumericVectors.compareRows(left, leftIndex, right, rightIndex);
         }
+        Collation collation = findDirectCollation(type);
+        if (collation != null) {
+            return collation.compareTexts(Values.copyBytes(left, leftIndex), Values.copyBytes(right, rightIndex));
+        }
         if (!isIdentity(type)) {
             return compareObjects(type, Values.read(type, left, leftIndex), Values.read(type, right, rightIndex));
         }
@@ -222,8 +259,9 @@ public final class ValueOrder {
             case CITEXT -> Utf8.mapCodePoints(text, Character::toLowerCase);
             default -> text;
         };
-        String locale = findIcuLocale(type);
-        return locale == null ? significant.getBytes(UTF_8) : IcuSortKeys.computeKey(locale, significant);
+        Collation collation = findSortingCollation(type);
+        byte[] bytes = significant.getBytes(UTF_8);
+        return collation == null ? bytes : collation.computeKey(bytes);
     }
 
     /** A rank, then the exponent, the digits and a terminator, all inverted for a negative value. */

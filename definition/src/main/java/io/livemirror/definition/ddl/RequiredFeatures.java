@@ -3,14 +3,17 @@ package io.livemirror.definition.ddl;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.catalog.ViewDefinition;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.relation.CatalogLookup;
+import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.sql.planner.PlannedQuery;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Refuses a catalog change that a node of an earlier release, which the cluster's feature level admits, could not use. */
 final class RequiredFeatures {
@@ -44,6 +47,12 @@ final class RequiredFeatures {
                 }
             });
         }
+        Stream.concat(
+                        after.tables().values().stream(),
+                        after.getWorkspaces().tables().values().stream().map(WritableTable::definition))
+                .flatMap(table -> table.schema().columns().stream())
+                .filter(column -> column.type().needsLevel5())
+                .forEach(column -> requireLevel(after, 5, "the collation of column \"" + column.name() + "\""));
         for (ViewDefinition view : after.views().values()) {
             ViewDefinition previous = before.views().get(view.id());
             if (previous == null || !previous.hasSameQuery(view)) {
@@ -61,6 +70,9 @@ final class RequiredFeatures {
     }
 
     private static void checkViewQuery(Catalog catalog, PlannedQuery query) {
+        if (PlanRewriter.containsExpression(query.plan(), node -> node.type().needsLevel5())) {
+            requireLevel(catalog, 5, "a view with a collation of the C library");
+        }
         for (RelationRead read : query.reads()) {
             if (read.relation() instanceof Relation.VirtualTable table) {
                 String name = table.schemaName() + "." + table.name();

@@ -8,6 +8,7 @@ import io.livemirror.catalog.TableDefinition;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ColumnSchema;
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TextFormat;
 import io.livemirror.core.type.TypeKind;
@@ -135,7 +136,7 @@ final class TableStatements {
             case DropColumn drop -> table.dropColumn(drop.columnName());
             case RenameColumn rename -> table.renameColumn(rename.columnName(), rename.newName());
             case AlterColumnType change -> {
-                DataType type = ConstantBinder.resolveType(change.type());
+                DataType type = resolveNewType(change, table.getColumn(change.columnName()).type());
                 if (type.kind() == TypeKind.NUMERIC) {
                     table.retainDefaultScale(change.columnName());
                 }
@@ -196,6 +197,18 @@ final class TableStatements {
                                 + "\" is reused, so it is refused from each pushed source until ALTER TABLE ... SET SOURCE ... MIGRATED AT SEQUENCE");
             }
         }
+    }
+
+    /** Without COLLATE, a column gets its database's default collation, as in PostgreSQL. */
+    private static DataType resolveNewType(AlterColumnType change, DataType previousType) {
+        DataType type =
+                ConstantBinder.applyCollation(ConstantBinder.resolveType(change.type()), change.collationName());
+        Collation previous = previousType.findCollation();
+        if (change.collationName() == null && previous != null && previous.isSourceDefault()) {
+            return type.withCollation(previous);
+        }
+        // A connector keeps only a collation that it can distinguish from its source's default.
+        return Collation.DEFAULT_NAME.equals(change.collationName()) ? type.withCollation(Collation.CODE_POINT) : type;
     }
 
     static boolean isSerial(ColumnDefinition column) {

@@ -94,7 +94,7 @@ class CatalogChecksumTest {
                 DROP PUBLICATION selected; CREATE PUBLICATION selected FOR ALL TABLES
                 CREATE TABLE last (id int PRIMARY KEY)""".lines().toList()) {
             connection.execute(statement);
-            Publication current = Publication.readAgain(connection, "selected", previous);
+            Publication current = Publication.readAgain(connection, "selected", previous, true);
             assertThat(current.hasSameTables(previous)).as(statement).isFalse();
             previous = current;
         }
@@ -108,14 +108,14 @@ class CatalogChecksumTest {
         Publication previous = Publication.read(connection, "selected");
         connection.execute("TRUNCATE other_0; ALTER TABLE other_1 ADD c int PRIMARY KEY DEFAULT 1; DROP TABLE other_2");
 
-        assertThat(Publication.readAgain(connection, "selected", previous)
+        assertThat(Publication.readAgain(connection, "selected", previous, true)
                         .version()
                         .checksum())
                 .isEqualTo(previous.version().checksum());
 
         connection.execute("BEGIN");
         long startCount = countAttributeReads();
-        Publication.readAgain(connection, "selected", previous);
+        Publication.readAgain(connection, "selected", previous, true);
         assertThat(countAttributeReads() - startCount).isLessThan(UNPUBLISHED_TABLE_COUNT);
     }
 
@@ -132,12 +132,12 @@ class CatalogChecksumTest {
 
         for (String script : List.of(partition, partition, partition, child, child, attachment + "DROP TABLE spare")) {
             connection.execute(script);
-            publication = Publication.readAgain(connection, "selected", publication);
+            publication = Publication.readAgain(connection, "selected", publication, true);
             assertThat(detector.detectMembers(connection, publication))
                     .as(script)
                     .isNotEmpty();
             connection.execute("TRUNCATE outsider");
-            publication = Publication.readAgain(connection, "selected", publication);
+            publication = Publication.readAgain(connection, "selected", publication, true);
             assertThat(detector.detectMembers(connection, publication))
                     .as(script)
                     .isEmpty();

@@ -78,19 +78,14 @@ class SourceLifeCycleTest extends MirrorTestBase {
     INSERT INTO parcel VALUES (current_database(), 1)""");
         }
         assertThat(Commands.runLivemirror("source", "check", shard.formatUrl()).stderr())
-                .contains(
-                        "\"depot\" looks like a reference table",
-                        "opaque type box",
-                        "collation public.german",
-                        "\"city\"")
-                .doesNotContain("parcel", "\"code\"");
+                .contains("\"depot\" looks like a reference table", "opaque type box")
+                .doesNotContain("parcel", "\"code\"", "\"city\"");
 
         cluster.execute(shard.formatCreateSource());
         String port = Integer.toString(cluster.getNode(1).sqlPort());
         assertThat(Commands.runLivemirror("sql", "--port", port, "-c", second.formatCreateSource())
                         .stderr())
-                .contains(
-                        "\"depot\" SET REFERENCE SOURCE " + shard.name(), "opaque type box", "collation public.german")
+                .contains("\"depot\" SET REFERENCE SOURCE " + shard.name(), "opaque type box")
                 .doesNotContain("parcel");
     }
 

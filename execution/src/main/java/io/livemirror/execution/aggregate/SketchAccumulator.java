@@ -6,6 +6,7 @@ import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.core.vector.LongVector;
+import io.livemirror.execution.operator.KeyColumns;
 import org.jspecify.annotations.Nullable;
 
 /** {@code approx_count_distinct}. The state is a serialized {@link HyperLogLog}. */
@@ -17,7 +18,7 @@ final class SketchAccumulator implements Accumulator {
     private long grownBytes;
 
     SketchAccumulator(DataType type) {
-        this.type = type;
+        this.type = KeyColumns.getSharedType(type);
     }
 
     @Override

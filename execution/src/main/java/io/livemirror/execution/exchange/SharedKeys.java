@@ -224,7 +224,7 @@ public final class SharedKeys {
     }
 
     private static LongVector computeCodes(KeyColumns keys, Batch batch) {
-        ColumnVector[] vectors = keys.computeKeys(batch);
+        ColumnVector[] vectors = keys.computeSharedKeys(batch);
         if (vectors.length == 1 && vectors[0] instanceof LongVector values) {
             return values;
         }

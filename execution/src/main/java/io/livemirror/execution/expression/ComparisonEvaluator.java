@@ -32,7 +32,8 @@ final class ComparisonEvaluator implements Evaluator {
 
     ComparisonEvaluator(Comparison comparison, ExpressionCompiler compiler) {
         operator = comparison.operator();
-        UnaryOperator<DataType> keyType = testsEquality() ? ValueOrder::getEqualityType : UnaryOperator.identity();
+        UnaryOperator<DataType> keyType =
+                !operator.dependsOnOrder() ? ValueOrder::getEqualityType : UnaryOperator.identity();
         leftType = keyType.apply(comparison.left().type());
         rightType = keyType.apply(comparison.right().type());
         leftEvaluator = compiler.compileNode(comparison.left());
@@ -50,11 +51,13 @@ final class ComparisonEvaluator implements Evaluator {
                 : leftType.kind() == TypeKind.INTERVAL
                         ? compareIntervals(
                                 Vectors.toBytes(left, rowCount), Vectors.toBytes(right, rowCount), nulls, rowCount)
-                        : compareKeys(
-                                ValueOrder.toKeyVector(leftType, left, rowCount),
-                                ValueOrder.toKeyVector(rightType, right, rowCount),
-                                nulls,
-                                rowCount);
+                        : ValueOrder.hasExpensiveKeys(leftType) && ValueOrder.hasExpensiveKeys(rightType)
+                                ? compareRows(left, right, nulls, rowCount)
+                                : compareKeys(
+                                        ValueOrder.toKeyVector(leftType, left, rowCount),
+                                        ValueOrder.toKeyVector(rightType, right, rowCount),
+                                        nulls,
+                                        rowCount);
         if (nulls == null || operator.isStrict()) {
             return new LongVector(results, nulls);
         }
@@ -67,8 +70,15 @@ final class ComparisonEvaluator implements Evaluator {
         return new LongVector(results, null);
     }
 
-    private boolean testsEquality() {
-        return operator.acceptsOrder(-1) == operator.acceptsOrder(1);
+    private long[] compareRows(ColumnVector left, ColumnVector right, boolean @Nullable [] nulls, int rowCount) {
+        long[] results = new long[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (nulls == null || !nulls[rowIndex]) {
+                results[rowIndex] =
+                        operator.acceptsOrder(ValueOrder.compare(leftType, left, rowIndex, right, rowIndex)) ? 1 : 0;
+            }
+        }
+        return results;
     }
 
     private long[] compareNumerics(ColumnVector left, ColumnVector right, boolean @Nullable [] nulls, int rowCount) {
@@ -171,7 +181,7 @@ final class ComparisonEvaluator implements Evaluator {
     }
 
     private long[] compareBytes(BytesVector left, BytesVector right, boolean @Nullable [] nulls, int rowCount) {
-        boolean testsEquality = testsEquality();
+        boolean testsEquality = !operator.dependsOnOrder();
         long[] resultByOrder = IntStream.of(-1, 0, 1)
                 .mapToLong(order -> operator.acceptsOrder(order) ? 1 : 0)
                 .toArray();

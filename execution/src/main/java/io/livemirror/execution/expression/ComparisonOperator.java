@@ -42,6 +42,11 @@ public enum ComparisonOperator {
         return this == EQUAL || this == NOT_DISTINCT;
     }
 
+    /** Returns whether the result depends on which of two different operands is the lower. */
+    public boolean dependsOnOrder() {
+        return acceptsOrder(-1) != acceptsOrder(1);
+    }
+
     /** Returns the operator that gives the same result for swapped operands. */
     public ComparisonOperator swapOperands() {
         return switch (this) {

@@ -4,7 +4,6 @@ import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.TypeModifiers;
-import io.livemirror.core.type.ValueOrder;
 import io.livemirror.execution.expression.Expression.Comparison;
 import io.livemirror.execution.function.ParameterType;
 import java.util.List;
@@ -44,22 +43,26 @@ final class ComparisonResolver {
     static Comparison resolveComparison(ComparisonOperator operator, Expression left, Expression right) {
         Collation collation =
                 Locales.fromOperands(List.of(left.type(), right.type())).collation();
-        if (collation == null || collation.icuLocale() == null) {
+        if (collation == null || !operator.dependsOnOrder()) {
             return coerceOperands(operator, left, right);
         }
-        Comparison plain =
-                coerceOperands(operator, Locales.applyCollation(left, null), Locales.applyCollation(right, null));
-        return new Comparison(
-                operator,
-                Locales.applyCollation(plain.left(), collation),
-                Locales.applyCollation(plain.right(), collation));
+        Comparison plain = coerceOperands(operator, left, right);
+        return new Comparison(operator, applyOrder(plain.left(), collation), applyOrder(plain.right(), collation));
+    }
+
+    /** Leaves an operand that has the order of {@code collation} unchanged, so that a scan recognizes it. */
+    private static Expression applyOrder(Expression operand, Collation collation) {
+        Collation own = operand.type().findCollation();
+        return collation.sortsByCodePoint() && (own == null || own.sortsByCodePoint())
+                ? operand
+                : Locales.applyCollation(operand, collation);
     }
 
     private static Comparison coerceOperands(ComparisonOperator operator, Expression left, Expression right) {
         String symbol = OverloadResolver.isOperator(operator.getSymbol()) ? operator.getSymbol() : "=";
         List<DataType> parameterTypes = resolveParameterTypes(symbol, left, right);
-        DataType leftType = parameterTypes.getFirst();
-        DataType rightType = parameterTypes.getLast();
+        DataType leftType = parameterTypes.getFirst().removeCollation();
+        DataType rightType = parameterTypes.getLast().removeCollation();
         if (leftType.kind() == TypeKind.CHAR) {
             Expression leftOperand = removePadding(left);
             Expression rightOperand = removePadding(right);
@@ -104,7 +107,7 @@ final class ComparisonResolver {
 
     /** Returns the operand without trailing spaces: as character(n) if it is one or is a constant, else as text. */
     private static Expression removePadding(Expression operand) {
-        if (operand.type().kind() == TypeKind.CHAR && ValueOrder.isIdentity(operand.type())) {
+        if (operand.type().kind() == TypeKind.CHAR && operand.type().precision() != DataType.UNSPECIFIED) {
             return operand;
         }
         Expression padded = Coercions.coerceImplicitly(operand, DataType.of(TypeKind.CHAR));

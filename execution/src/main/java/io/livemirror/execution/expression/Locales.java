@@ -19,11 +19,7 @@ public record Locales(
         DataType moneyType = null;
         for (DataType type : types) {
             if (type.details() instanceof Collation other) {
-                if (collation != null && !collation.equals(other)) {
-                    throw LivemirrorException.createUnsupported(
-                            "combining collations \"%s\" and \"%s\"".formatted(collation.name(), other.name()));
-                }
-                collation = other;
+                collation = collation == null ? other : combineCollations(collation, other);
             } else if (type.getScalarKind() == TypeKind.MONEY) {
                 if (moneyType != null && !Objects.equals(moneyType.details(), type.details())) {
                     throw LivemirrorException.createUnsupported(
@@ -33,6 +29,21 @@ public record Locales(
             }
         }
         return new Locales(collation, moneyType);
+    }
+
+    /** As in PostgreSQL, a database's default yields to any other collation. */
+    private static Collation combineCollations(Collation first, Collation second) {
+        if (first.equals(second)) {
+            return first;
+        } else if (first.isSourceDefault() && second.isSourceDefault()) {
+            return Collation.INDETERMINATE;
+        } else if (second.isSourceDefault()) {
+            return combineCollations(second, first);
+        } else if (first.isSourceDefault()) {
+            return second.name().equals(Collation.DEFAULT_NAME) ? first : second;
+        }
+        throw LivemirrorException.createUnsupported(
+                "combining collations \"%s\" and \"%s\"".formatted(first.name(), second.name()));
     }
 
     /** Returns {@code type} as overloads name it: without modifiers, collation or money format. */

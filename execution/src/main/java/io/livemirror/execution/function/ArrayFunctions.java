@@ -175,7 +175,7 @@ final class ArrayFunctions {
         ExpressionResolver.checkComparable(elementType);
         return (left == null || right == null)
                 ? (left == null && right == null)
-                : ValueOrder.compareObjects(elementType, left, right) == 0;
+                : ValueOrder.compareObjects(elementType.removeCollation(), left, right) == 0;
     }
 
     private static List<Long> findPositions(Arguments row) {

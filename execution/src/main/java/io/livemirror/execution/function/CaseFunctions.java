@@ -32,7 +32,7 @@ final class CaseFunctions {
             Kernel general = RowKernels.fromRowFunction(row -> mapping.apply(type, row.getString(0)), true)
                     .createKernel(call, context);
             // In Turkish even ASCII letters have other mappings.
-            return findIcuLocale(type) != null
+            return hasDotlessI(type)
                     ? general
                     : SliceKernels.fromWriter((data, start, end, output) -> {
                         if (!tryAppendAscii(data, start, end, firstLetter, output)) {
@@ -61,6 +61,10 @@ final class CaseFunctions {
         boolean isAscii = (union & ByteArrays.HIGH_BITS) == 0;
         output.setLength((isAscii ? end : start) + shift);
         return isAscii;
+    }
+
+    static boolean hasDotlessI(DataType type) {
+        return type.details() instanceof Collation collation && collation.hasDotlessI();
     }
 
     static @Nullable ULocale findIcuLocale(DataType type) {

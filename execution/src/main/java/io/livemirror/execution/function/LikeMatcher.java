@@ -34,6 +34,7 @@ final class LikeMatcher {
     private final boolean dependsOnWideCase;
 
     private final boolean usesIcu;
+    private final boolean hasDotlessI;
     private final int lastSegmentCodePoints;
     private final boolean ignoresCase;
     private final DataType textType;
@@ -74,6 +75,7 @@ final class LikeMatcher {
                         ignoresCase))
                 .toArray(SubstringSearch[]::new);
         usesIcu = CharacterRules.fromType(textType) == CharacterRules.ICU;
+        hasDotlessI = CaseFunctions.hasDotlessI(textType);
         dependsOnWideCase = pattern.chars().anyMatch(LikeMatcher::mayHaveWideUpperCase);
         lastSegmentCodePoints = Utf8.countCodePoints(parts.getLast(), 0, segment.size());
     }
@@ -145,7 +147,9 @@ final class LikeMatcher {
     /** Returns the longest bytes that every match contains, in either ASCII case if case is ignored. */
     private SubstringSearch findRequiredText() {
         byte[] longest = {};
-        for (int segmentIndex = 1; segmentIndex < segments.length - 1 && !(ignoresCase && usesIcu); segmentIndex++) {
+        for (int segmentIndex = 1;
+                segmentIndex < segments.length - 1 && !(ignoresCase && hasDotlessI);
+                segmentIndex++) {
             byte[] segment = segments[segmentIndex];
             int runStart = 0;
             for (int index = 0; index <= segment.length; index++) {
@@ -167,7 +171,7 @@ final class LikeMatcher {
     }
 
     private boolean matchesText(byte[] data, int start, int end) {
-        if (ignoresCase && (usesIcu || (dependsOnWideCase && hasWideUpperCase(data, start, end)))) {
+        if (ignoresCase && needsCaseMapping(data, start, end)) {
             byte[] lowered = CaseFunctions.toLowerCase(textType, new String(data, start, end - start, UTF_8))
                     .getBytes(UTF_8);
             return matchesBytes(lowered, 0, lowered.length);
@@ -175,10 +179,15 @@ final class LikeMatcher {
         return matchesBytes(data, start, end);
     }
 
+    /** Returns whether ignoring the case of ASCII letters is not enough for the text. */
+    private boolean needsCaseMapping(byte[] data, int start, int end) {
+        return hasDotlessI
+                || ((usesIcu || dependsOnWideCase)
+                        && SubstringSearch.countCodePoints(data, start, end - start) != end - start
+                        && (usesIcu || hasWideUpperCase(data, start, end)));
+    }
+
     private static boolean hasWideUpperCase(byte[] data, int start, int end) {
-        if (SubstringSearch.countCodePoints(data, start, end - start) == end - start) {
-            return false;
-        }
         for (int index = start; index < end; index++) {
             if (data[index] < 0 && !Utf8.isContinuation(data[index])) {
                 int character = Utf8.readCodePoint(data, index);

@@ -12,6 +12,7 @@ import io.livemirror.core.vector.KeyHashes;
 import io.livemirror.execution.plan.PlanNodes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Some columns of a batch as keys, whose representations are equal exactly if the SQL values are. */
@@ -29,16 +30,36 @@ public record KeyColumns(List<Integer> columns, List<DataType> keyTypes) {
         return type.getPhysicalType() == PhysicalType.LONG ? DataType.BIGINT : DataType.BYTEA;
     }
 
+    /** Returns keys that ignore collations, whose own are expensive, and need a locale that a node can lack. */
     public ColumnVector[] computeKeys(Batch batch) {
+        return computeKeys(batch, DataType::removeCollation);
+    }
+
+    /** Returns keys that also have the order of the values. */
+    public ColumnVector[] computeOrderKeys(Batch batch) {
+        return computeKeys(batch, UnaryOperator.identity());
+    }
+
+    /** Returns the keys that other nodes compute, also those of release 0.6.0. */
+    public ColumnVector[] computeSharedKeys(Batch batch) {
+        return computeKeys(batch, KeyColumns::getSharedType);
+    }
+
+    /** See {@link #computeSharedKeys}. */
+    public static DataType getSharedType(DataType type) {
+        return type.needsLevel5() ? type.removeCollation() : type;
+    }
+
+    private ColumnVector[] computeKeys(Batch batch, UnaryOperator<DataType> typeMapper) {
         ColumnVector[] keys = new ColumnVector[columns.size()];
         for (int index = 0; index < keys.length; index++) {
-            keys[index] =
-                    ValueOrder.toKeyVector(keyTypes.get(index), batch.columns()[columns.get(index)], batch.rowCount());
+            keys[index] = ValueOrder.toKeyVector(
+                    typeMapper.apply(keyTypes.get(index)), batch.columns()[columns.get(index)], batch.rowCount());
         }
         return keys;
     }
 
-    /** Returns a hash of each row's keys. It differs from that of {@link #computeKeys}, whose keys also keep the order. */
+    /** Returns a hash of each row's keys. It differs from that of {@link #computeKeys}. */
     public long[] computeHashes(Batch batch) {
         return computeHashes(batch, new long[batch.rowCount()]);
     }

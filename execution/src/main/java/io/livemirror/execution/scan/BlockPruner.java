@@ -54,7 +54,7 @@ final class BlockPruner {
                         column,
                         Arrays.stream(values.values(), 0, count).sorted().toArray()));
             } else if (condition instanceof ColumnCondition.OneOf(ColumnVector values, int count)
-                    && isOrderedByBytes(types.get(column))) {
+                    && isOrderedByBytes(types.get(column).removeCollation())) {
                 List<byte[]> sorted = IntStream.range(0, count)
                         .mapToObj(Vectors.toBytes(values, count)::copyValue)
                         .sorted(Arrays::compareUnsigned)
@@ -85,7 +85,9 @@ final class BlockPruner {
                     && call.arguments().getFirst() instanceof ColumnReference column
                     && column.type().kind().isString()
                     && call.arguments().getLast() instanceof Literal pattern
-                    && areOrderedByBytes(column, pattern) -> addPrefix(column.index(), pattern.bytesValue());
+                    && !pattern.isNull()
+                    && isOrderedByBytes(column.type().removeCollation()) ->
+                addPrefix(column.index(), pattern.bytesValue());
             default -> {}
         }
     }

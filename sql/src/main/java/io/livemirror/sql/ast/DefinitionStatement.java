@@ -98,7 +98,8 @@ public sealed interface DefinitionStatement extends Statement {
 
     record RenameColumn(String columnName, String newName) implements TableAction {}
 
-    record AlterColumnType(String columnName, TypeName type) implements TableAction {}
+    record AlterColumnType(
+            String columnName, TypeName type, @Nullable String collationName) implements TableAction {}
 
     record DropNotNull(String columnName) implements TableAction {}
 

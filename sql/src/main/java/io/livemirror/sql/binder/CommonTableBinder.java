@@ -2,6 +2,7 @@ package io.livemirror.sql.binder;
 
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
 import io.livemirror.execution.expression.Coercions;
 import io.livemirror.execution.expression.DeferredEffects;
@@ -122,11 +123,13 @@ final class CommonTableBinder {
         if (!(query.body() instanceof Query.SetOperation union) || union.operator() != Query.SetOperator.UNION) {
             return queries.bindQuery(query, scope);
         }
-        Function<Scope, BoundQuery> unionBinder = unionScope -> bindUnion(table, union, unionScope);
+        Function<Scope, BoundQuery> unionBinder = unionScope -> bindUnion(table, union, unionScope, List.of());
         return query.with() == null ? unionBinder.apply(scope) : bindWith(query.with(), scope, unionBinder);
     }
 
-    private BoundQuery bindUnion(Query.CommonTable table, Query.SetOperation union, Scope scope) {
+    /** {@code stepTypes} are those of an earlier attempt, whose step has given a column a collation, or are empty. */
+    private BoundQuery bindUnion(
+            Query.CommonTable table, Query.SetOperation union, Scope scope, List<DataType> stepTypes) {
         List<Query> initialOperands =
                 union.operands().subList(0, union.operands().size() - 1);
         BoundQuery initial = queries.bindQuery(
@@ -136,9 +139,11 @@ final class CommonTableBinder {
                                 union.operator(), union.all(), initialOperands, union.position())),
                 scope);
         // The step can change a value's length or scale, so the columns have no modifiers.
-        List<ColumnReference> columns = NamedColumn.getValues(initial.columns()).stream()
-                .map(value -> context.allocator.allocateColumn(value.type().removeModifiers()))
-                .toList();
+        List<ColumnReference> columns = new ArrayList<>();
+        for (Expression value : NamedColumn.getValues(initial.columns())) {
+            DataType type = value.type().removeModifiers();
+            columns.add(context.allocator.allocateColumn(stepTypes.isEmpty() ? type : stepTypes.get(columns.size())));
+        }
         List<NamedColumn> outputs = QueryBinder.nameColumns(
                 initial.columns().stream().map(NamedColumn::name).toList(), columns);
         int cteId = context.allocator.allocateId();
@@ -166,6 +171,20 @@ final class CommonTableBinder {
         }
         List<List<Expression>> inputValues = QueryBinder.getOperandValues(SetOperator.UNION, List.of(initial, step));
         checkStepTypes(table, columns, inputValues.getLast());
+        List<DataType> types = columns.stream().map(ColumnReference::type).toList();
+        List<DataType> collatedTypes = new ArrayList<>();
+        for (DataType type : types) {
+            Collation added =
+                    inputValues.getLast().get(collatedTypes.size()).type().findCollation();
+            collatedTypes.add(
+                    type.findCollation() == null && added != null && added.isSourceDefault()
+                            ? type.withCollation(added)
+                            : type);
+        }
+        if (!collatedTypes.equals(types)) {
+            // On the source, a constant of the first term has the database's collation too.
+            return bindUnion(table, union, scope, collatedTypes);
+        }
         inputValues.replaceAll(values -> QueryBinder.coerceRow(values, columns));
         return new BoundQuery(
                 LogicalNode.of(

@@ -300,6 +300,11 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
 
     private Expression bindCollate(Collate collate) {
         Expression operand = bindExpression(collate.operand());
+        Collation own = operand.type().findCollation();
+        if (own != null && own.name().equals(collate.collation())) {
+            // The name can be that of a source's collation, or its database's default.
+            return operand;
+        }
         Collation collation = ConstantBinder.applyCollation(operand.type(), collate.collation())
                 .findCollation();
         return Locales.applyCollation(

@@ -129,7 +129,7 @@ record BuildSidePushdown(ColumnAllocator allocator, CardinalityEstimator estimat
                         || (call.name().equals("split_part")
                                 && last instanceof Literal index
                                 && index.longValue() != 0))
-                && first.type().equals(DataType.TEXT)
+                && first.type().removeCollation().equals(DataType.TEXT)
                 && cannotFail(first)
                 && call.arguments().stream().skip(1).allMatch(Literal.class::isInstance);
     }

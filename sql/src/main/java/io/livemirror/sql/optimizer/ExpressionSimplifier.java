@@ -110,6 +110,7 @@ final class ExpressionSimplifier {
                                 ComparisonOperator.EQUAL,
                                 inList.operand(),
                                 inList.values().getFirst()));
+                    case InList inList -> new InList(removeCollationCast(inList.operand()), inList.values());
                     default -> node;
                 });
     }
@@ -186,10 +187,21 @@ final class ExpressionSimplifier {
 
     /** Puts a constant operand on the right. */
     private static Expression simplifyComparison(Comparison comparison) {
-        Expression first = comparison.left();
-        Expression second = comparison.right();
+        boolean ignoresCollation = !comparison.operator().dependsOnOrder();
+        Expression first = ignoresCollation ? removeCollationCast(comparison.left()) : comparison.left();
+        Expression second = ignoresCollation ? removeCollationCast(comparison.right()) : comparison.right();
         return ColumnSet.of(first).isEmpty() && !ColumnSet.of(second).isEmpty()
                 ? new Comparison(comparison.operator().swapOperands(), second, first)
-                : comparison;
+                : new Comparison(comparison.operator(), first, second);
+    }
+
+    /** Equality is the same in every collation, and a scan recognizes only a plain column. */
+    private static Expression removeCollationCast(Expression operand) {
+        return operand instanceof Expression.Cast cast
+                        && cast.type()
+                                .removeCollation()
+                                .equals(cast.operand().type().removeCollation())
+                ? removeCollationCast(cast.operand())
+                : operand;
     }
 }

@@ -28,8 +28,9 @@ final class PredicateInference {
                 if (restricted != null && equalColumns.contains(restricted)) {
                     // A collation or another definition of an enum orders equal values differently.
                     equalColumns.stream()
-                            .filter(column -> Objects.equals(
-                                    column.type().details(), restricted.type().details()))
+                            .filter(column -> haveSameOrder(column, restricted)
+                                    || (!dependsOnOrder(conjunct)
+                                            && column.type().kind().isString()))
                             .forEach(column -> inferred.add(Assignment.substituteValues(
                                     conjunct, List.of(new Assignment(restricted, column)))));
                 }
@@ -61,5 +62,14 @@ final class PredicateInference {
                         .filter(conjunct -> !excluded.isReadBy(conjunct) && findRestrictedColumn(conjunct) != null)
                         .toList()))
                 .toList());
+    }
+
+    private static boolean haveSameOrder(ColumnReference first, ColumnReference second) {
+        return Objects.equals(first.type().details(), second.type().details());
+    }
+
+    private static boolean dependsOnOrder(Expression conjunct) {
+        return conjunct instanceof Comparison comparison
+                && comparison.operator().dependsOnOrder();
     }
 }

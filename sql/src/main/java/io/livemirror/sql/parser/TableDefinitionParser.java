@@ -322,8 +322,10 @@ final class TableDefinitionParser {
         }
         if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
             TypeName type = types.parseType();
+            String collationName =
+                    tokens.accept("collate") ? tokens.readQualifiedName().name() : null;
             if (!tokens.isAt("using")) {
-                return new AlterColumnType(columnName, type);
+                return new AlterColumnType(columnName, type, collationName);
             }
         }
         throw tokens.createUnsupportedClause("ALTER COLUMN ...");

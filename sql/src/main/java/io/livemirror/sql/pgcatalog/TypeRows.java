@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The rows of pg_type, pg_enum and pg_collation. */
@@ -85,7 +88,10 @@ final class TypeRows {
                 .flatMap(relation -> relation.attributes().stream())
                 .flatMap(attribute -> Stream.ofNullable(attribute.type().findCollation()));
         return Stream.concat(Stream.of(new Collation("default", null), new Collation("C", null)), used)
-                .distinct()
+                .collect(
+                        Collectors.toMap(Collation::name, Function.identity(), (first, _) -> first, LinkedHashMap::new))
+                .values()
+                .stream()
                 .map(collation ->
                         describeCollation(collation, metadata.getOwner().oid()))
                 .toList();
@@ -183,8 +189,16 @@ final class TypeRows {
                 .setValue("oid", getCollationOid(collation))
                 .setValue("collname", collation.name())
                 .setValue("collprovider", provider)
-                .setValue("collcollate", provider.equals("c") ? collation.name() : null)
-                .setValue("collctype", provider.equals("c") ? collation.name() : null)
+                .setValue(
+                        "collcollate",
+                        provider.equals("c")
+                                ? Objects.requireNonNullElse(collation.libcLocale(), collation.name())
+                                : null)
+                .setValue(
+                        "collctype",
+                        provider.equals("c")
+                                ? Objects.requireNonNullElse(collation.libcLocale(), collation.name())
+                                : null)
                 .setValue("collnamespace", PgCatalog.SCHEMA_OID)
                 .setValue("collowner", ownerOid)
                 .setValue("collisdeterministic", true)

@@ -104,7 +104,11 @@ final class MirroredRowReader implements UnchangedValues.RowReader {
         int index = schema.findColumnIndex(table.getMapping().findFilledColumnId(number));
         return column != null
                 && index >= 0
-                && schema.columns().get(index).type().equals(column.type())
+                && schema.columns()
+                        .get(index)
+                        .type()
+                        .removeCollation()
+                        .equals(column.type().removeCollation())
                 && column.type().getScalarKind() != TypeKind.MONEY;
     }
 

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +23,17 @@ final class PublicationReader {
     private final String configuredName;
     private final long followedOid;
     private final String name;
+    private final BooleanSupplier hasLevel5;
     private @Nullable Publication latest;
 
     /** {@code mappings} are the saved ones, or none if they come from another server. */
-    PublicationReader(SourceConnection connection, String configuredName, Collection<TableMapping> mappings)
+    PublicationReader(
+            SourceConnection connection,
+            String configuredName,
+            Collection<TableMapping> mappings,
+            BooleanSupplier hasLevel5)
             throws SQLException {
+        this.hasLevel5 = hasLevel5;
         this.connection = connection;
         this.configuredName = configuredName;
         // A table with a problem can be left from an earlier publication.
@@ -47,7 +54,7 @@ final class PublicationReader {
     Publication readPublication() throws SQLException {
         Publication previous = latest;
         try {
-            latest = Publication.readAgain(connection, name, previous);
+            latest = Publication.readAgain(connection, name, previous, hasLevel5.getAsBoolean());
         } catch (LivemirrorException exception) {
             requireSameName();
             throw exception;

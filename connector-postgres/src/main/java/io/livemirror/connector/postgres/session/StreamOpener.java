@@ -101,7 +101,8 @@ final class StreamOpener {
         reader = new PublicationReader(
                 control,
                 context.publicationName(),
-                state != null && hasSameSlot ? state.tables().values() : List.of());
+                state != null && hasSameSlot ? state.tables().values() : List.of(),
+                () -> context.source().catalogs().getCatalog().features().hasLevel5());
         if (state != null && hasSameSlot && saved.offset() != SourceReload.NO_OFFSET) {
             SourceConnection replication = connect(Purpose.REPLICATION);
             ServerIdentity identity = ServerIdentity.read(replication, slot);

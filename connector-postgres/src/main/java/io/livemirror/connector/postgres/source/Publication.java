@@ -200,18 +200,25 @@ public record Publication(
 
     /** Returns whether the connection's open REPEATABLE READ transaction sees exactly the definition {@code table}. */
     public static boolean hasTable(SourceConnection connection, String name, PublishedTable table) throws SQLException {
-        return readInTransaction(connection, name, table.listRelationOids())
+        return hasTable(connection, name, table, true) || hasTable(connection, name, table, false);
+    }
+
+    private static boolean hasTable(SourceConnection connection, String name, PublishedTable table, boolean hasLevel5)
+            throws SQLException {
+        return readInTransaction(connection, name, table.listRelationOids(), hasLevel5)
                         .tables
                         .contains(table)
-                || readInTransaction(connection, name, new long[0]).partitions.contains(table);
+                || readInTransaction(connection, name, new long[0], hasLevel5)
+                        .partitions
+                        .contains(table);
     }
 
     /** Reads the relations {@code oids} as if the publication had no others, or all if there are none. */
-    private static Publication readInTransaction(SourceConnection connection, String name, long[] oids)
-            throws SQLException {
+    private static Publication readInTransaction(
+            SourceConnection connection, String name, long[] oids, boolean hasLevel5) throws SQLException {
         CatalogVersion version = CatalogVersion.read(connection, CatalogScope.readScope(connection, name, oids));
         requireAllOperations(connection, name);
-        SourceTypes types = new SourceTypes(connection);
+        SourceTypes types = new SourceTypes(connection, hasLevel5);
         Map<Integer, List<PublishedColumn>> columnsByOid = new HashMap<>();
         Map<Integer, Map<String, String>> versionsByOid = new HashMap<>();
         Map<Integer, List<String>> unpublishedByOid = new HashMap<>();
@@ -271,14 +278,15 @@ public record Publication(
     }
 
     /** Reads the tables only if the source's catalog has changed since {@code previous}. */
-    public static Publication readAgain(SourceConnection connection, String name, @Nullable Publication previous)
+    public static Publication readAgain(
+            SourceConnection connection, String name, @Nullable Publication previous, boolean hasLevel5)
             throws SQLException {
         if (previous == null) {
-            return read(connection, name);
+            return read(connection, name, hasLevel5);
         }
         CatalogVersion version = previous.version.readNext(connection);
         if (!version.hasSameCatalog(previous.version)) {
-            Publication current = read(connection, name);
+            Publication current = read(connection, name, hasLevel5);
             if (!current.hasSameTables(previous)) {
                 return current;
             }
@@ -337,9 +345,13 @@ public record Publication(
     }
 
     public static Publication read(SourceConnection connection, String name) throws SQLException {
+        return read(connection, name, true);
+    }
+
+    private static Publication read(SourceConnection connection, String name, boolean hasLevel5) throws SQLException {
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
         try {
-            return readInTransaction(connection, name, new long[0]);
+            return readInTransaction(connection, name, new long[0], hasLevel5);
         } finally {
             connection.execute("ROLLBACK");
         }

@@ -2,6 +2,7 @@ package io.livemirror.connector.postgres.source;
 
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.TypeKind;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,10 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** Finds the tables and columns that can be mirrored, but on which a query's answer would surprise its author. */
 public record SchemaAdvisor(SourceConnection connection, List<PublishedTable> tables) {
     private static final int SAMPLE_ROW_COUNT = 100;
-    /** In code point order. Every linguistic collation orders some of them otherwise. */
-    private static final String ORDERED_TEXTS = "{-b,10,9,B,Z,_,a,z}";
-
-    private record Collation(String columnName, String name) {}
 
     public static String formatReferenceAdvice(PublishedTable table, String evidence, String sourceName) {
         return "table %s looks like a reference table, since %s. If every shard has a copy, joins repeat its rows; run ALTER TABLE %1$s SET REFERENCE SOURCE %3$s"
@@ -63,51 +60,29 @@ public record SchemaAdvisor(SourceConnection connection, List<PublishedTable> ta
         return checksums;
     }
 
-    /** Names the opaque columns, and those that the source sorts otherwise than the mirror. */
-    List<String> describeColumns() throws SQLException {
+    /** Names the opaque columns, and those that this machine cannot sort. */
+    List<String> describeColumns() {
         List<String> warnings = new ArrayList<>();
-        Map<String, List<String>> columnsByCollation = new TreeMap<>();
+        Map<String, List<String>> columnsByProblem = new TreeMap<>();
         for (PublishedTable table : tables) {
-            Map<String, String> collationNames = readCollationNames(table);
             for (PublishedColumn column : table.columns()) {
                 String name = table.formatName() + "." + SourceConnection.quoteName(column.name());
-                String collationName = collationNames.get(column.name());
+                String orderProblem =
+                        column.type().details() instanceof Collation collation ? collation.findOrderProblem() : null;
                 if (column.type().kind() == TypeKind.OPAQUE) {
                     warnings.add(
                             "column %s has the opaque type %s: queries can only select it, test it for NULL and cast it to text"
                                     .formatted(name, column.type().formatName()));
-                } else if (collationName != null && column.type().findCollation() == null) {
-                    columnsByCollation
-                            .computeIfAbsent(collationName, _ -> new ArrayList<>())
+                } else if (orderProblem != null) {
+                    columnsByProblem
+                            .computeIfAbsent(orderProblem, _ -> new ArrayList<>())
                             .add(name);
                 }
             }
         }
-        for (Map.Entry<String, List<String>> entry : columnsByCollation.entrySet()) {
-            if (!sortsByCodePoint(entry.getKey())) {
-                warnings.add(
-                        "the mirror sorts text by code point, unlike the source's collation %s, so ORDER BY, <, min and max can differ on %s"
-                                .formatted(entry.getKey(), String.join(", ", entry.getValue())));
-            }
-        }
+        columnsByProblem.forEach((problem, names) -> warnings.add(
+                "ORDER BY, <, min and max fail on %s, because %s".formatted(String.join(", ", names), problem)));
         return warnings;
-    }
-
-    private Map<String, String> readCollationNames(PublishedTable table) throws SQLException {
-        return connection
-                .queryRows(
-                        "SELECT attname, attcollation::regcollation FROM pg_attribute WHERE attrelid = ?::int4::oid AND attcollation <> 0",
-                        row -> new Collation(row.getString(1), row.getString(2)),
-                        table.oid())
-                .stream()
-                .collect(Collectors.toMap(Collation::columnName, Collation::name));
-    }
-
-    private boolean sortsByCodePoint(String collationName) throws SQLException {
-        return connection
-                .queryText("SELECT array_agg(value ORDER BY value COLLATE %s)::text FROM unnest('%s'::text[]) value"
-                        .formatted(collationName, ORDERED_TEXTS))
-                .equals(ORDERED_TEXTS);
     }
 
     /** Returns the first column of a composite key, if at least half of the tables have a column of that name. */

@@ -1,6 +1,5 @@
 package io.livemirror.connector.postgres.source;
 
-import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.EnumType;
 import io.livemirror.core.type.MoneyFormat;
@@ -30,15 +29,9 @@ public final class SourceTypes {
                    ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder) AS labels
             FROM used JOIN pg_type t USING (oid) JOIN pg_namespace n ON n.oid = typnamespace""";
 
-    private static final String COLLATION_QUERY = """
-            SELECT CASE WHEN collnamespace = 'pg_catalog'::regnamespace THEN collname::text ELSE '' END, collisdeterministic
-            FROM pg_collation WHERE oid = ?::int4::oid""";
-
-    private static final int DEFAULT_COLLATION_OID = 100;
-
     private final SourceConnection connection;
     private final Map<Integer, TypeRow> typesByOid = new HashMap<>();
-    private final Map<Integer, CollationRow> collationsByOid = new HashMap<>();
+    private final SourceCollations collations;
     private @Nullable DataType moneyType;
 
     private record TypeRow(
@@ -49,15 +42,15 @@ public final class SourceTypes {
             int elementOid,
             @Nullable List<String> labels) {}
 
-    private record CollationRow(String name, boolean isDeterministic) {}
-
-    public SourceTypes(SourceConnection connection) {
+    public SourceTypes(SourceConnection connection, boolean hasLevel5) {
+        collations = new SourceCollations(connection, hasLevel5);
         this.connection = connection;
     }
 
     /** Returns the type of each column of the database's tables, by the names of its schema, its table and itself. */
     public static Map<List<String>, DataType> readColumnTypes(SourceConnection connection) throws SQLException {
-        SourceTypes types = new SourceTypes(connection);
+        // These columns were mirrored by an earlier release, so they keep its order.
+        SourceTypes types = new SourceTypes(connection, false);
         String query = """
                 SELECT nspname, relname, attname, atttypid::int4, atttypmod, attcollation::int4
                 FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
@@ -83,22 +76,9 @@ public final class SourceTypes {
         if (type.kind() == TypeKind.OID) {
             return DataType.BIGINT;
         }
-        if (collationOid == 0
-                || collationOid == DEFAULT_COLLATION_OID
-                || !type.getScalarKind().isString()) {
-            return type;
-        }
-        CollationRow collation = collationsByOid.get(collationOid);
-        if (collation == null) {
-            collation = connection
-                    .queryRows(
-                            COLLATION_QUERY, row -> new CollationRow(row.getString(1), row.getBoolean(2)), collationOid)
-                    .getFirst();
-            collationsByOid.put(collationOid, collation);
-        }
-        return collation.isDeterministic
-                ? type.withCollation(Collation.findByName(collation.name))
-                : OpaqueType.createUnnamed(type.formatName() + " with a nondeterministic collation");
+        return collationOid == 0 || !type.getScalarKind().isString()
+                ? type
+                : collations.applyCollation(type, collationOid);
     }
 
     private DataType mapType(int oid, int modifier) throws SQLException {

@@ -112,7 +112,11 @@ final class ColumnMatcher {
             int fromIndex = stored.findColumnIndex(fromId);
             fills.add(new ColumnFill(target.id(), fromId, null));
             return fromIndex >= 0
-                    && stored.columns().get(fromIndex).type().equals(column.type())
+                    && stored.columns()
+                            .get(fromIndex)
+                            .type()
+                            .removeCollation()
+                            .equals(column.type().removeCollation())
                     && keepsValueAsText(column, target);
         }
         if (column.isComputed()

@@ -117,6 +117,7 @@ final class TableReconciler {
                 && !input.hasIrreplaceableRows().test(tableId)) {
             mirrored.releasedColumnIds.addAll(orphanedIds);
         }
+        List<TableBinding> previousBindings = mirrored.listActiveBindings();
         putBinding(columnIds, Map.of(), null);
         activeBindings = mirrored.listActiveBindings();
         String problem = table.keyProblem() != null ? "it " + table.keyProblem() : followKey(columnIds);
@@ -131,8 +132,9 @@ final class TableReconciler {
             ColumnSchema target = mirrored.findColumn(columnIds.getOrDefault(column.number(), 0));
             String typeProblem = target == null ? null : followType(column, target, previous);
             if (target != null && typeProblem == null) {
-                typeProblem =
-                        mirrored.isAlterable() ? mergeTextTypes(target.id()) : checkStagedType(column.type(), target);
+                typeProblem = mirrored.isAlterable()
+                        ? mergeTextTypes(target.id(), previousBindings, isAltered(column, previous))
+                        : checkStagedType(column.type(), target);
             }
             ColumnSchema followed = target == null ? null : mirrored.findColumn(target.id());
             if (followed != null && mirrored.isAlterable() && hasSameText(column.type(), followed.type())) {
@@ -492,10 +494,18 @@ final class TableReconciler {
     }
 
     /** Gives a column that is stored as text the meaning that it has on all sources. Returns why there is none, or null. */
-    private @Nullable String mergeTextTypes(int columnId) {
+    private @Nullable String mergeTextTypes(int columnId, List<TableBinding> previousBindings, boolean isAltered) {
         ColumnSchema column = Objects.requireNonNull(mirrored.findColumn(columnId));
         try {
-            DataType type = ColumnTypeMerger.mergeTypes(column.type(), listActiveTypes(columnId));
+            List<DataType> types = listActiveTypes(columnId);
+            DataType type = mergeTypes(column.type(), types);
+            if (mirrored.catalog.features().hasLevel5()) {
+                List<DataType> previousTypes = MirroredTable.listBoundColumns(previousBindings, columnId).stream()
+                        .map(TableBinding.Column::type)
+                        .toList();
+                type = type.withCollation(
+                        CollationFollower.chooseCollation(column.type(), previousTypes, types, isAltered));
+            }
             if (hasUnconvertedValues(column, type)) {
                 type = UNCONVERTED_TYPE;
             }
@@ -506,6 +516,20 @@ final class TableReconciler {
         } catch (LivemirrorException exception) {
             return "cannot be merged: " + exception.getMessage();
         }
+    }
+
+    /** Below feature level 5, different collations make a column opaque. */
+    private DataType mergeTypes(DataType mirroredType, List<DataType> types) {
+        return ColumnTypeMerger.mergeTypes(
+                mirroredType,
+                mirrored.catalog.features().hasLevel5()
+                        ? types.stream().map(DataType::removeCollation).toList()
+                        : types);
+    }
+
+    private static boolean isAltered(PublishedColumn column, @Nullable TableMapping previous) {
+        PublishedColumn old = previous == null ? null : previous.source().findColumn(column.number());
+        return old == null || !old.rowVersion().equals(column.rowVersion());
     }
 
     /** A new type keeps the stored text, which a source that cannot load it again can have spelled in another way. */
@@ -521,7 +545,7 @@ final class TableReconciler {
         List<DataType> types = new ArrayList<>(listActiveTypes(target.id()));
         types.addFirst(type);
         try {
-            return ColumnTypeMerger.mergeTypes(target.type(), types).kind() == TypeKind.OPAQUE
+            return mergeTypes(target.type(), types).kind() == TypeKind.OPAQUE
                             && target.type().kind() != TypeKind.OPAQUE
                             && types.size() > 1
                     ? formatTypeProblem(type, target, tryReplacement(false))

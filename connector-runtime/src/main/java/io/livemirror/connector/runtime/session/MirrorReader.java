@@ -248,7 +248,8 @@ public final class MirrorReader {
                 .map(column -> new ColumnSchema(
                         column.id(),
                         Purge.formatColumnName(column.id()),
-                        column.type(),
+                        // The bounds of a range partition are evaluated only in the collation C.
+                        column.type().removeCollation(),
                         column.nullable(),
                         column.defaultText(),
                         column.formerScale()))

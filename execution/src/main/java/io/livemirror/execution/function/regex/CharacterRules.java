@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public enum CharacterRules {
     /** The locale C.UTF-8: Unicode's properties and simple case mappings, with ASCII digits. */
     UNICODE(Character.MAX_CODE_POINT),
+    /** A Turkish or Azerbaijani locale of the C library. */
+    TURKIC(Character.MAX_CODE_POINT),
     /** The locale C. */
     ASCII(0x7F),
     /** An ICU locale, whose digits are those of every script. */
@@ -43,14 +45,22 @@ public enum CharacterRules {
         Collation collation = type.findCollation();
         return collation == null
                 ? UNICODE
-                : collation.icuLocale() != null ? ICU : collation.classifiesOnlyAscii() ? ASCII : UNICODE;
+                : collation.icuLocale() != null
+                        ? ICU
+                        : collation.classifiesOnlyAscii() ? ASCII : collation.hasDotlessI() ? TURKIC : UNICODE;
     }
 
     public int toLowerCase(int character) {
+        if (this == TURKIC && character == 'I') {
+            return 'ı';
+        }
         return character <= lastCodePoint ? Character.toLowerCase(character) : character;
     }
 
     public int toUpperCase(int character) {
+        if (this == TURKIC && character == 'i') {
+            return 'İ';
+        }
         return character <= lastCodePoint ? Character.toUpperCase(character) : character;
     }
 

@@ -3,7 +3,6 @@ package io.livemirror.execution.operator.join;
 import io.livemirror.core.Thresholds;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
-import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
@@ -130,7 +129,7 @@ final class JoinTable {
 
     private static boolean areKeysStored(DataType type, ColumnVector keys) {
         return switch (type.kind()) {
-            case TEXT, VARCHAR, UUID, BYTEA -> ValueOrder.isIdentity(type);
+            case TEXT, VARCHAR, UUID, BYTEA -> true;
             default -> keys instanceof LongVector && ValueFilter.supportsType(type);
         };
     }

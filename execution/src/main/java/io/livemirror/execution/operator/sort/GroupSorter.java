@@ -12,6 +12,7 @@ import io.livemirror.execution.operator.PartitionedRows;
 import io.livemirror.execution.operator.RowProducer;
 import io.livemirror.execution.operator.SinkPool;
 import io.livemirror.execution.plan.SortKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -39,7 +40,12 @@ public final class GroupSorter {
         this.inputTypes = inputTypes;
         this.groupKeyCount = groupKeyCount;
         this.context = context;
-        sort = new SortOperator(inputTypes, keys, SortOperator.NO_LIMIT, context);
+        // The order of the groups is undefined.
+        List<DataType> sortedTypes = new ArrayList<>(inputTypes);
+        keys.subList(0, groupKeyCount)
+                .forEach(key -> sortedTypes.set(
+                        key.column(), inputTypes.get(key.column()).removeCollation()));
+        sort = new SortOperator(sortedTypes, keys, SortOperator.NO_LIMIT, context);
     }
 
     public SortOrder getOrder() {

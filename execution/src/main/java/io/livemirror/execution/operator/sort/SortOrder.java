@@ -45,7 +45,7 @@ public final class SortOrder {
     }
 
     public Batch extendBatch(Batch batch) {
-        return batch.appendColumns(convertedColumns.computeKeys(batch));
+        return batch.appendColumns(convertedColumns.computeOrderKeys(batch));
     }
 
     /** Returns the key vectors of an extended batch. */
