@@ -94,6 +94,10 @@ class SetConfigTest extends ServerTestBase {
                 WITH c AS (SELECT set_config('a.b', n::text, true) v FROM generate_series(2, 9) n) SELECT v FROM c WHERE v > '3' LIMIT 2 -> 4;5 -> 5
                 WITH c AS (SELECT set_config('a.b', '2', true) v) SELECT count(*) FROM c WHERE v IN (SELECT n::text FROM generate_series(1, 0) n) -> 0 -> 2
                 WITH c AS (SELECT set_config('a.b', '2', true) v), d AS (SELECT set_config('a.b', '3', true) w) SELECT v, w FROM c, d -> 2|3 -> 3
+                SELECT unnest(ARRAY[(SELECT max(set_config('a.b', m::text, true)) FROM generate_series(2, 9) m WHERE m = n)]) FROM generate_series(2, 9) n ORDER BY n DESC LIMIT 2 -> 9;8 -> 8
+                SELECT (SELECT set_config('a.b', m::text, true) FROM generate_series(2, 9) m WHERE m >= n ORDER BY m LIMIT 1) FROM generate_series(2, 3) n -> 2;3 -> 3
+                WITH c AS (SELECT set_config('a.b', '7', true) v) SELECT count((SELECT v FROM c WHERE v = n::text)) FROM generate_series(2, 9) n WHERE n > 9 -> 0 -> 1
+                WITH c AS (SELECT set_config('a.b', '7', true)) SELECT n FROM generate_series(2, 9) n, c LIMIT 1 -> 2 -> 7
                 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 + (random() * 0)::int / (9 - n) FROM r) SELECT n FROM r WHERE n > 2 LIMIT 2 -> 3;4 -> 1
                 """.lines().toList();
         SoftAssertions assertions = new SoftAssertions();
@@ -143,5 +147,22 @@ class SetConfigTest extends ServerTestBase {
         assertions.assertAll();
         assertThat(client.queryRows("SELECT current_setting('a.b'), current_user"))
                 .containsExactly("1|livemirror");
+    }
+
+    @Test
+    void refusesEffectsThatWouldPrecedeTheirSortOrLimit() throws IOException {
+        String rows = "(SELECT m, set_config('a.b', m::text, false) FROM generate_series(2, 9) m)";
+        for (String statement : List.of(
+                "WITH c AS %s SELECT n FROM generate_series(2, 9) n JOIN c ON m = n LIMIT 2".formatted(rows),
+                "WITH c AS %s TABLE c UNION ALL TABLE c LIMIT 2".formatted(rows),
+                "SELECT n FROM generate_series(2, 9) n JOIN %s c ON m = n LIMIT 2".formatted(rows),
+                "WITH c AS %s SELECT (SELECT m FROM c LIMIT 1)".formatted(rows),
+                "WITH RECURSIVE r (n, v) AS (VALUES (1, ''), (2, '') UNION ALL SELECT n + 2, set_config('a.b', n::text, false) FROM r) TABLE r LIMIT 3",
+                "SELECT unnest(ARRAY[(SELECT set_config('a.b', n::text, false)), (SELECT n::text)]) FROM generate_series(2, 9) n ORDER BY n DESC")) {
+            assertThat(client.queryError(statement))
+                    .as(statement)
+                    .startsWith("0A000")
+                    .contains("side effect");
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.livemirror.sql.binder;
 
+import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.execution.plan.JoinType;
 import io.livemirror.sql.logical.ColumnSet;
 import io.livemirror.sql.logical.LogicalNode;
@@ -51,6 +52,24 @@ final class LimitedSideEffects {
                 plan.findRequiredInputColumns(required),
                 passesFunctions,
                 rows -> sorter.apply(replaceInput(plan, rows)));
+    }
+
+    /** Like {@link #sortBeforeSubqueries}, where no later sort restores the order, so that it passes only operators that keep it. */
+    static LogicalNode sortBeforeEffects(
+            LogicalNode plan, LogicalNode input, ColumnSet required, UnaryOperator<LogicalNode> sorter) {
+        if (!addsSubqueryWithSideEffect(plan, input)) {
+            return sorter.apply(plan);
+        }
+        boolean keepsOrder =
+                plan.getOperator() instanceof Compute || (isSubqueryJoin(plan) && plan.joinsSideEffectPerRow());
+        if (!keepsOrder
+                || plan.getOutputColumns()
+                        .subtract(plan.getInput().getOutputColumns())
+                        .intersects(required)) {
+            throw LivemirrorException.createUnsupported(
+                    "ORDER BY with this combination of set-returning functions and a subquery that has a side effect");
+        }
+        return replaceInput(plan, sortBeforeEffects(plan.getInput(), input, required, sorter));
     }
 
     /** Returns whether {@code plan} adds set-returning functions to {@code input}, and no window or {@code required} column reads one. */

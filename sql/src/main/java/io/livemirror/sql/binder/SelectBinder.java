@@ -238,7 +238,11 @@ final class SelectBinder {
         }
         plan = LimitedSideEffects.replaceInput(
                         plan,
-                        LogicalNode.of(new Sort(orderKeys), plan.getInput().addColumns(keyAssignments)))
+                        LimitedSideEffects.sortBeforeEffects(
+                                plan.getInput(),
+                                input,
+                                findKeyColumns(assignments),
+                                rows -> LogicalNode.of(new Sort(orderKeys), rows.addColumns(keyAssignments))))
                 .addColumns(assignments.stream()
                         .filter(each -> !keys.contains(each.column()))
                         .toList());

@@ -241,6 +241,11 @@ public final class LogicalNode {
         return listExpressions().stream().anyMatch(ExpressionProperties::hasSideEffect);
     }
 
+    /** Returns whether this joins a correlated subquery that has a side effect. It runs for each row, in their order. */
+    public boolean joinsSideEffectPerRow() {
+        return isDependentJoin() && getSecondInput().hasSideEffect();
+    }
+
     public boolean hasExactlyOneRow() {
         return switch (operator) {
             case Compute _ -> getInput().hasExactlyOneRow();
@@ -272,7 +277,9 @@ public final class LogicalNode {
             when function.ordinality() != null && getInput().isEmptyRow() ->
                 List.of(OrderKey.createAscending(function.ordinality()));
             case TableFunction _, Join _
-            when expandsWithSideEffect() -> getInput().findOrdering();
+            when expandsWithSideEffect() || joinsSideEffectPerRow() ->
+                getInput().findOrdering();
+
             default -> List.of();
         };
     }

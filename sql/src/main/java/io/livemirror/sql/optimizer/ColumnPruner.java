@@ -51,7 +51,7 @@ final class ColumnPruner {
             case Limit limit -> isOrderRequired || !limit.equals(Limit.BARRIER);
             case DistinctOn _ -> true;
             case Filter _, Compute _, TableFunction _, With _, BindReference _ -> isOrderRequired;
-            case Join _ -> isOrderRequired && node.pairsWithSideEffect();
+            case Join _ -> isOrderRequired && node.joinsSideEffectPerRow();
             default -> false;
         };
         pruned = pruned.mapInputs(input -> pruneNode(input, inputColumns, isInputOrderRequired));

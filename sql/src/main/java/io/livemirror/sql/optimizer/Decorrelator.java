@@ -34,7 +34,9 @@ record Decorrelator(ColumnAllocator allocator, FallibleSubqueries subqueries) {
 
     private LogicalNode decorrelateJoin(Join join, LogicalNode left, LogicalNode right) {
         LogicalNode node = LogicalNode.of(join, left, right);
-        if (join.type() == JoinType.SINGLE && right.hasAtMostOneRow()) {
+        if (node.joinsSideEffectPerRow()) {
+            return join.membershipTests().isEmpty() ? node : aggregateMembershipTests(join, left, right);
+        } else if (join.type() == JoinType.SINGLE && right.hasAtMostOneRow()) {
             return decorrelateJoin(join.withType(JoinType.LEFT), left, right);
         } else if (join.type() == JoinType.LEFT && join.conjuncts().isEmpty() && right.hasExactlyOneRow()) {
             return decorrelateJoin(join.withType(JoinType.INNER), left, right);

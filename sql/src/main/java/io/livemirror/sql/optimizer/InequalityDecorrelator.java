@@ -70,6 +70,8 @@ record InequalityDecorrelator(ColumnAllocator allocator, FallibleSubqueries subq
             return rewritten;
         } else if (!rewritten.isDependentJoin()) {
             return reduceToExtremes(join, rewritten);
+        } else if (rewritten.joinsSideEffectPerRow()) {
+            return rewritten;
         }
         LogicalNode joined = join.type() == JoinType.INNER
                         || (join.type() == JoinType.LEFT && join.conjuncts().isEmpty())

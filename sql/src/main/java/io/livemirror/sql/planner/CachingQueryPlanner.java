@@ -112,6 +112,7 @@ public final class CachingQueryPlanner implements QueryPlanner {
                     statement.allocator(),
                     sourceCount,
                     estimator);
+            SideEffectLimits.checkPlan(plan);
             plan = new Distributor(sourceCount, key.minExchangeRowCount, estimator).distributePlan(plan);
             List<Relation.Column> columns = outputs.stream()
                     .map(column ->
