@@ -22,6 +22,7 @@ public final class LibcLocale {
     private static final Pattern VALID_NAME = Pattern.compile("\\w[\\w.@-]{0,100}");
 
     private static final int LC_COLLATE_MASK = 1 << 3;
+ private static final int LEVEL_SEPARATOR = 1;
     /** The keys of glibc have about seven bytes for each Latin letter. */
     private static final int ESTIMATED_KEY_RATIO = 10;
 
@@ -77,8 +78,11 @@ public final class LibcLocale {
         }
     }
 
-    /** Returns a key in the order of {@link #compareTexts}, which ends with its only zero byte. */
-    public byte[] computeKey(byte[] text) {
+    /**
+     * Returns the first level of the text's sort key, which ends with its only zero byte. Only {@link #compareTexts} orders texts that
+     * share it, because glibc's strcoll and strxfrm disagree on the later levels.
+     */
+    public byte[] computePrimaryKey(byte[] text) {
         for (long capacity = ESTIMATED_KEY_RATIO * (text.length + 1L); ; ) {
             ThreadBudget.reserveForVector(capacity, 3);
             try (Arena arena = Arena.ofConfined()) {
@@ -86,7 +90,12 @@ public final class LibcLocale {
                 MemorySegment.copy(text, 0, buffer, JAVA_BYTE, capacity, text.length);
                 long length = transformText(buffer, buffer.asSlice(capacity), capacity) + 1;
                 if (length <= capacity) {
-                    return buffer.asSlice(0, length).toArray(JAVA_BYTE);
+                    long end = 0;
+                    while (Byte.toUnsignedInt(buffer.get(JAVA_BYTE, end)) > LEVEL_SEPARATOR) {
+                        end++;
+                    }
+                    buffer.set(JAVA_BYTE, end, (byte) 0);
+                    return buffer.asSlice(0, end + 1).toArray(JAVA_BYTE);
                 }
                 capacity = length;
             }

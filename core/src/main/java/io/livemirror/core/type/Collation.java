@@ -114,17 +114,17 @@ public record Collation(
                 : null;
     }
 
-    /** Returns a key in the collation's order. It ends with {@code text}, which breaks ties as in PostgreSQL. */
+    /** Returns a sort key, a zero byte and {@code text}, which breaks ties as in PostgreSQL. See {@link PartialKeys} for the C library's. */
     byte[] computeKey(byte[] text) {
         byte[] key = icuLocale != null
                 ? IcuSortKeys.computeKey(this, new String(text, UTF_8))
-                : getLibcLocale().computeKey(text);
+                : getLibcLocale().computePrimaryKey(text);
         byte[] result = Arrays.copyOf(key, key.length + text.length);
         System.arraycopy(text, 0, result, key.length, text.length);
         return result;
     }
 
-    /** Has the order of {@link #computeKey}, but reads the texts only up to their first difference. */
+    /** Is faster than computing both keys, because it reads the texts only up to their first difference. */
     int compareTexts(byte[] left, byte[] right) {
         int byteOrder = Arrays.compareUnsigned(left, right);
         if (byteOrder == 0) {

@@ -20,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The SQL order and equality of every type, as keys. Long keys compare as signed integers and byte keys as unsigned
  * strings; two keys are equal exactly if the values are. Keys of different types, or modifiers, are not comparable.
+ * The exception to that order is {@link PartialKeys}.
  */
 public final class ValueOrder {
     /** A rank, an exponent, 19 digits and a terminator. */
     private static final int MAX_SHORT_NUMERIC_KEY_LENGTH = 25;
 
-    private ValueOrder() {}
+    /** Precedes an element that is not null in the key of an array. */
+ static final byte ELEMENT_MARKER = 1;
+
+ private ValueOrder() {}
 
     /** Returns whether each stored value of {@code type} is its own key. */
     public static boolean isIdentity(DataType type) {
@@ -75,9 +79,9 @@ public final class ValueOrder {
                 : null;
     }
 
-    /** Returns whether {@link #compare} is much faster on {@code type} than computing both keys. */
-    public static boolean hasExpensiveKeys(DataType type) {
-        return findDirectCollation(type) != null;
+    /** Returns whether two values of {@code type} are better compared by {@link #compare} than by their keys. */
+    public static boolean needsComparator(DataType type) {
+        return findSortingCollation(type) != null;
     }
 
     /** Returns whether PostgreSQL can sort and group the type. */
@@ -246,7 +250,12 @@ public final class ValueOrder {
             case Long integer -> integer.compareTo((Long) right);
             case Numeric numeric -> numeric.compareTo((Numeric) right);
             case Interval interval -> interval.compareTo((Interval) right);
-            default -> Arrays.compareUnsigned(toKeyBytes(type, left), toKeyBytes(type, right));
+            default -> {
+                PartialKeys partialKeys = PartialKeys.findByType(type);
+                byte[] leftKey = toKeyBytes(type, left);
+                byte[] rightKey = toKeyBytes(type, right);
+                yield partialKeys == null ? Arrays.compareUnsigned(leftKey, rightKey) : partialKeys.compareKeys(leftKey, rightKey);
+            }
         };
     }
 
@@ -293,7 +302,7 @@ public final class ValueOrder {
     private static byte[] encodeArray(DataType elementType, List<?> elements) {
         ByteArrayOutputStream key = new ByteArrayOutputStream();
         for (Object element : elements) {
-            key.write(element == null ? 2 : 1);
+            key.write(element == null ? ELEMENT_MARKER + 1 : ELEMENT_MARKER);
             if (element != null) {
                 for (byte value : toKeyBytes(elementType, element)) {
                     key.write(value);

@@ -33,6 +33,9 @@ class CollationTest extends MirrorTestBase {
             SELECT id FROM customer ORDER BY grade, id
             SELECT id FROM customer ORDER BY email, id
             SELECT id FROM customer ORDER BY tags, id
+            SELECT id FROM customer ORDER BY ARRAY[nullif(city, 'a'), name] DESC, id
+            SELECT DISTINCT ON (id % 40) id FROM customer ORDER BY id % 40, name, id
+            SELECT count(*) FROM customer a, customer b WHERE a.id < 200 AND b.id < 200 AND (a.tags < b.tags) <> (a.email < b.email)
             SELECT id FROM customer ORDER BY label, id
             SELECT id FROM customer ORDER BY upper(name) COLLATE "default", id LIMIT 50
             SELECT min(name), max(name), max(city), min(grade), max(tags), min(greatest(name, 'b')) FROM customer

@@ -1,5 +1,6 @@
 package io.livemirror.execution.aggregate;
 
+import io.livemirror.core.type.PartialKeys;
 import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.ValueOrder;
@@ -130,6 +131,9 @@ public final class GroupTopNSink implements BatchSink {
         SortKey key = node.key();
         int rowCount = batch.rowCount();
         ColumnVector keys = ValueOrder.toKeyVector(types.get(key.column()), batch.columns()[key.column()], rowCount);
+        if (PartialKeys.findByType(types.get(key.column())) != null) {
+            keys = PartialKeys.selectPrefixes(Vectors.toBytes(keys, rowCount), rowCount);
+        }
         long[] prefixes = keys instanceof LongVector longs
                 ? Arrays.copyOf(longs.values(), rowCount)
                 : readPrefixes(Vectors.toBytes(keys, rowCount), rowCount);

@@ -51,7 +51,7 @@ final class ComparisonEvaluator implements Evaluator {
                 : leftType.kind() == TypeKind.INTERVAL
                         ? compareIntervals(
                                 Vectors.toBytes(left, rowCount), Vectors.toBytes(right, rowCount), nulls, rowCount)
-                        : ValueOrder.hasExpensiveKeys(leftType) && ValueOrder.hasExpensiveKeys(rightType)
+                        : ValueOrder.needsComparator(leftType)
                                 ? compareRows(left, right, nulls, rowCount)
                                 : compareKeys(
                                         ValueOrder.toKeyVector(leftType, left, rowCount),

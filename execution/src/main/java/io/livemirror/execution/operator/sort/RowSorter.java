@@ -1,5 +1,7 @@
 package io.livemirror.execution.operator.sort;
 
+import io.livemirror.core.vector.KeyComparisons;
+import io.livemirror.core.type.PartialKeys;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
@@ -22,7 +24,9 @@ public final class RowSorter {
 
     private final SortOrder order;
     private final ColumnVector[] keys;
-    private final Runnable yielder;
+    /** The part of each key whose bytes have its order. */
+ private final ColumnVector[] radixKeys;
+ private final Runnable yielder;
     private final int[] rows;
     private final long[] prefixes;
     private final RadixSorter prefixSorter;
@@ -31,6 +35,8 @@ public final class RowSorter {
         this.order = order;
         this.yielder = yielder;
         keys = order.getKeyVectors(extended);
+        radixKeys = new ColumnVector[keys.length];
+        Arrays.setAll(radixKeys, index -> order.hasPartialKeys(index) ? PartialKeys.selectPrefixes((BytesVector) keys[index], extended.rowCount()) : keys[index]);
         rows = Vectors.createRange(0, extended.rowCount());
         prefixes = new long[rows.length];
         prefixSorter = new RadixSorter(prefixes, rows);
@@ -69,7 +75,7 @@ public final class RowSorter {
 
     private void sortValues(int start, int end, int keyIndex, int byteOffset) {
         long inversion = order.getKeys().get(keyIndex).isDescending() ? -1 : 0;
-        ColumnVector key = keys[keyIndex];
+        ColumnVector key = radixKeys[keyIndex];
         for (int index = start; index < end; index++) {
             prefixes[index] = inversion
                     ^ (key instanceof LongVector longs
@@ -91,10 +97,21 @@ public final class RowSorter {
             }
             if (key instanceof BytesVector && ((prefix ^ inversion) & 0xFF) > PREFIX_BYTES) {
                 sortRange(runStart, runEnd, keyIndex, byteOffset + PREFIX_BYTES);
-            } else {
+ } else if (order.hasPartialKeys(keyIndex) && hasDifferentKeys(keys[keyIndex], runStart, runEnd)) {
+ sortByComparator(runStart, runEnd, keyIndex);
+ } else {
                 sortRange(runStart, runEnd, keyIndex + 1, 0);
             }
         }
+    }
+
+    private boolean hasDifferentKeys(ColumnVector key, int start, int end) {
+        for (int index = start + 1; index < end; index++) {
+            if (KeyComparisons.compareValues(key, rows[start], key, rows[index]) != 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns 7 zero-padded bytes and then the remaining length, capped at 8, which orders a string after its prefixes. */

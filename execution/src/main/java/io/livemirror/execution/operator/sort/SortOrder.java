@@ -1,5 +1,8 @@
 package io.livemirror.execution.operator.sort;
 
+import io.livemirror.core.type.Values;
+import io.livemirror.core.type.PartialKeys;
+import org.jspecify.annotations.Nullable;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
@@ -18,17 +21,20 @@ import java.util.List;
 public final class SortOrder {
     private final List<SortKey> keys;
     private final int[] keyColumns;
+ private final @Nullable PartialKeys[] partialKeys;
     private final KeyColumns convertedColumns;
     private final List<DataType> extendedTypes;
 
     public SortOrder(List<DataType> inputTypes, List<SortKey> keys) {
         this.keys = keys;
         keyColumns = new int[keys.size()];
+ partialKeys = new PartialKeys[keys.size()];
         extendedTypes = new ArrayList<>(inputTypes);
         List<Integer> converted = new ArrayList<>();
         for (int index = 0; index < keyColumns.length; index++) {
             int column = keys.get(index).column();
             DataType type = inputTypes.get(column);
+ partialKeys[index] = PartialKeys.findByType(type);
             if (ValueOrder.isIdentity(type) && type.kind() != TypeKind.NUMERIC) {
                 keyColumns[index] = column;
             } else {
@@ -68,11 +74,22 @@ public final class SortOrder {
             if (isLeftNull != right[index].isNull(rightRow)) {
                 return isLeftNull == keys.get(index).isNullsFirst() ? -1 : 1;
             }
-            int order = isLeftNull ? 0 : KeyComparisons.compareValues(left[index], leftRow, right[index], rightRow);
+            int order = isLeftNull ? 0 : compareKeys(index, left[index], leftRow, right[index], rightRow);
             if (order != 0) {
                 return keys.get(index).isDescending() ? -order : order;
             }
         }
         return 0;
+    }
+
+    boolean hasPartialKeys(int keyIndex) {
+        return partialKeys[keyIndex] != null;
+    }
+
+    private int compareKeys(int keyIndex, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+        PartialKeys partial = partialKeys[keyIndex];
+        return partial == null
+                ? KeyComparisons.compareValues(left, leftRow, right, rightRow)
+                : partial.compareKeys(Values.copyBytes(left, leftRow), Values.copyBytes(right, rightRow));
     }
 }
