@@ -22,7 +22,7 @@ public final class LibcLocale {
     private static final Pattern VALID_NAME = Pattern.compile("\\w[\\w.@-]{0,100}");
 
     private static final int LC_COLLATE_MASK = 1 << 3;
- private static final int LEVEL_SEPARATOR = 1;
+    private static final int LEVEL_SEPARATOR = 1;
     /** The keys of glibc have about seven bytes for each Latin letter. */
     private static final int ESTIMATED_KEY_RATIO = 10;
 

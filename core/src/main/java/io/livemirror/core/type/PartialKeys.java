@@ -1,8 +1,9 @@
 package io.livemirror.core.type;
 
-import java.util.Arrays;
 import io.livemirror.core.vector.BytesVector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The order of the {@link ValueOrder} keys of a type with a collation of the C library. Only their bytes before the first zero compare
  * as unsigned strings. The library compares the texts that follow.
@@ -36,7 +37,8 @@ public record PartialKeys(Collation collation, boolean isArray) {
             return index < 0 ? 0 : Byte.compareUnsigned(left[index], right[index]);
         }
         return collation.compareTexts(
-                Arrays.copyOfRange(left, prefixLength + 1, left.length), Arrays.copyOfRange(right, prefixLength + 1, right.length));
+                Arrays.copyOfRange(left, prefixLength + 1, left.length),
+                Arrays.copyOfRange(right, prefixLength + 1, right.length));
     }
 
     /** An element is a marker and, unless it is null, its key with an escape byte after the only zero, and then two zeros. */

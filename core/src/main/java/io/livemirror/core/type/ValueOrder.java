@@ -27,9 +27,9 @@ public final class ValueOrder {
     private static final int MAX_SHORT_NUMERIC_KEY_LENGTH = 25;
 
     /** Precedes an element that is not null in the key of an array. */
- static final byte ELEMENT_MARKER = 1;
+    static final byte ELEMENT_MARKER = 1;
 
- private ValueOrder() {}
+    private ValueOrder() {}
 
     /** Returns whether each stored value of {@code type} is its own key. */
     public static boolean isIdentity(DataType type) {
@@ -254,7 +254,9 @@ public final class ValueOrder {
                 PartialKeys partialKeys = PartialKeys.findByType(type);
                 byte[] leftKey = toKeyBytes(type, left);
                 byte[] rightKey = toKeyBytes(type, right);
-                yield partialKeys == null ? Arrays.compareUnsigned(leftKey, rightKey) : partialKeys.compareKeys(leftKey, rightKey);
+                yield partialKeys == null
+                        ? Arrays.compareUnsigned(leftKey, rightKey)
+                        : partialKeys.compareKeys(leftKey, rightKey);
             }
         };
     }

@@ -136,7 +136,8 @@ final class TableStatements {
             case DropColumn drop -> table.dropColumn(drop.columnName());
             case RenameColumn rename -> table.renameColumn(rename.columnName(), rename.newName());
             case AlterColumnType change -> {
-                DataType type = resolveNewType(change, table.getColumn(change.columnName()).type());
+                DataType type = resolveNewType(
+                        change, table.getColumn(change.columnName()).type());
                 if (type.kind() == TypeKind.NUMERIC) {
                     table.retainDefaultScale(change.columnName());
                 }

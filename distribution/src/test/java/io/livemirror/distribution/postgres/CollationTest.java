@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestTools;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mirrored text compares and sorts as on its shard. */
 class CollationTest extends MirrorTestBase {
@@ -64,30 +68,34 @@ class CollationTest extends MirrorTestBase {
 
     private static int databaseCount;
 
-    @Test
-    void textHasTheIcuCollationOfItsDatabase() throws Exception {
-        restartNodes(getLocaleDirectory());
-        Shard source = mirrorDatabase(ICU, CUSTOMERS);
+    /** With LOCPATH, the C library ignores the machine's locale archive. */
+    @BeforeAll
+    static void installLocales(@TempDir Path directory) throws Exception {
+        Path compiledLocales =
+                TestTools.findProgram("locales", "locale").getParent().getParent();
+        for (String name : List.of("de_DE.UTF-8", "fr_FR.UTF-8")) {
+            Files.createSymbolicLink(directory.resolve(name), compiledLocales.resolve(name));
+        }
+        cluster.restartWithVariable("LOCPATH", directory.toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ICU, LIBC})
+    void textHasTheCollationOfItsDatabase(String localeOptions) throws Exception {
+        Shard source = mirrorDatabase(localeOptions, CUSTOMERS);
         assertSameRows(source, ORDER_QUERIES);
         assertSameRows(source, EQUALITY_QUERIES);
+        assertThat(queryMirror(source, "SELECT 'a' < 'B' COLLATE \"de_DE.utf8\", 'a' < 'B'"))
+                .containsExactly("t|f");
     }
 
     @Test
-    void onlyTheOrderNeedsALocaleOfTheCLibrary(@TempDir Path emptyDirectory) throws Exception {
-        restartNodes(emptyDirectory);
-        Shard source = mirrorDatabase(LIBC, CUSTOMERS);
+    void onlyTheOrderNeedsALocaleOfTheCLibrary() throws Exception {
+        Shard source = mirrorDatabase(LIBC.replace("de_DE", "ar_KW"), CUSTOMERS);
         assertSameRows(source, EQUALITY_QUERIES);
         for (String query : ORDER_QUERIES.lines().toList()) {
             assertUnordered(source, query, "lacks the locale");
         }
-
-        restartNodes(getLocaleDirectory());
-        assertSameRows(source, ORDER_QUERIES);
-        assertThat(
-                        queryMirror(
-                                source,
-                                "SELECT count(*) FROM customer WHERE id < 4 AND code < 'M' COLLATE \"C\" OR id = 1 AND code COLLATE \"de_DE.utf8\" < 'B'"))
-                .containsExactly("1");
     }
 
     @Test
@@ -163,14 +171,5 @@ class CollationTest extends MirrorTestBase {
         assertThatThrownBy(() -> queryMirror(source, query), query)
                 .hasFieldOrPropertyWithValue("SQLState", "0A000")
                 .hasMessageContaining(cause);
-    }
-
-    private static Path getLocaleDirectory() {
-        return TestTools.findProgram("locales", "locale").getParent().getParent();
-    }
-
-    /** With LOCPATH, the C library ignores the machine's locale archive. */
-    private static void restartNodes(Path localeDirectory) throws Exception {
-        cluster.restartWithVariable("LOCPATH", localeDirectory.toString());
     }
 }

@@ -1,8 +1,8 @@
 package io.livemirror.execution.aggregate;
 
-import io.livemirror.core.type.PartialKeys;
 import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PartialKeys;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;

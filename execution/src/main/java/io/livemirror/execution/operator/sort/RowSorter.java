@@ -1,11 +1,11 @@
 package io.livemirror.execution.operator.sort;
 
-import io.livemirror.core.vector.KeyComparisons;
-import io.livemirror.core.type.PartialKeys;
 import io.livemirror.core.memory.ByteArrays;
+import io.livemirror.core.type.PartialKeys;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.KeyComparisons;
 import io.livemirror.core.vector.LongVector;
 import io.livemirror.core.vector.Vectors;
 import java.util.Arrays;
@@ -25,8 +25,9 @@ public final class RowSorter {
     private final SortOrder order;
     private final ColumnVector[] keys;
     /** The part of each key whose bytes have its order. */
- private final ColumnVector[] radixKeys;
- private final Runnable yielder;
+    private final ColumnVector[] radixKeys;
+
+    private final Runnable yielder;
     private final int[] rows;
     private final long[] prefixes;
     private final RadixSorter prefixSorter;
@@ -36,7 +37,11 @@ public final class RowSorter {
         this.yielder = yielder;
         keys = order.getKeyVectors(extended);
         radixKeys = new ColumnVector[keys.length];
-        Arrays.setAll(radixKeys, index -> order.hasPartialKeys(index) ? PartialKeys.selectPrefixes((BytesVector) keys[index], extended.rowCount()) : keys[index]);
+        Arrays.setAll(
+                radixKeys,
+                index -> order.hasPartialKeys(index)
+                        ? PartialKeys.selectPrefixes((BytesVector) keys[index], extended.rowCount())
+                        : keys[index]);
         rows = Vectors.createRange(0, extended.rowCount());
         prefixes = new long[rows.length];
         prefixSorter = new RadixSorter(prefixes, rows);
@@ -97,9 +102,9 @@ public final class RowSorter {
             }
             if (key instanceof BytesVector && ((prefix ^ inversion) & 0xFF) > PREFIX_BYTES) {
                 sortRange(runStart, runEnd, keyIndex, byteOffset + PREFIX_BYTES);
- } else if (order.hasPartialKeys(keyIndex) && hasDifferentKeys(keys[keyIndex], runStart, runEnd)) {
- sortByComparator(runStart, runEnd, keyIndex);
- } else {
+            } else if (order.hasPartialKeys(keyIndex) && hasDifferentKeys(keys[keyIndex], runStart, runEnd)) {
+                sortByComparator(runStart, runEnd, keyIndex);
+            } else {
                 sortRange(runStart, runEnd, keyIndex + 1, 0);
             }
         }

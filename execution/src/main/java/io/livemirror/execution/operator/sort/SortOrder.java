@@ -1,11 +1,10 @@
 package io.livemirror.execution.operator.sort;
 
-import io.livemirror.core.type.Values;
-import io.livemirror.core.type.PartialKeys;
-import org.jspecify.annotations.Nullable;
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.PartialKeys;
 import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
+import io.livemirror.core.type.Values;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.KeyComparisons;
@@ -13,6 +12,7 @@ import io.livemirror.execution.operator.KeyColumns;
 import io.livemirror.execution.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An order of rows. Sorting works on <em>extended</em> batches: the input columns, followed by the keys of those sort
@@ -21,20 +21,20 @@ import java.util.List;
 public final class SortOrder {
     private final List<SortKey> keys;
     private final int[] keyColumns;
- private final @Nullable PartialKeys[] partialKeys;
+    private final @Nullable PartialKeys[] partialKeys;
     private final KeyColumns convertedColumns;
     private final List<DataType> extendedTypes;
 
     public SortOrder(List<DataType> inputTypes, List<SortKey> keys) {
         this.keys = keys;
         keyColumns = new int[keys.size()];
- partialKeys = new PartialKeys[keys.size()];
+        partialKeys = new PartialKeys[keys.size()];
         extendedTypes = new ArrayList<>(inputTypes);
         List<Integer> converted = new ArrayList<>();
         for (int index = 0; index < keyColumns.length; index++) {
             int column = keys.get(index).column();
             DataType type = inputTypes.get(column);
- partialKeys[index] = PartialKeys.findByType(type);
+            partialKeys[index] = PartialKeys.findByType(type);
             if (ValueOrder.isIdentity(type) && type.kind() != TypeKind.NUMERIC) {
                 keyColumns[index] = column;
             } else {
