@@ -19,7 +19,7 @@ NODE_IDS = (1, 2, 3)
 
 
 def start_empty_node_first(cluster: FaultCluster) -> None:
-    shutil.copytree(cluster.object_directory, cluster.directory / "copy", dirs_exist_ok=True)
+    second_copy = shutil.copytree(cluster.object_directory, cluster.directory / "second-copy")
     cluster.wipe_nodes(3)
     cluster.start_nodes(3)
     wait_for_catalog_write(cluster)
@@ -27,7 +27,7 @@ def start_empty_node_first(cluster: FaultCluster) -> None:
     wait_until(lambda: all(cluster.processes[node_id].poll() for node_id in (1, 2)), "nodes 1 and 2 refuse to start", 90)
     cluster.kill_nodes(3)
     cluster.wipe_nodes(3)
-    put_back_copy(cluster)
+    cluster.object_directory = second_copy
     cluster.start_nodes(1)
     wait_until(lambda: "may have a newer catalog" in (cluster.directory / "node-1.log").read_text(), "node 1 waits", 60)
     cluster.start_nodes(2, 3)

@@ -168,14 +168,14 @@ public final class SortOperator {
         private final MemoryReservation reservation = context.createReservation();
         private BatchBuilder rows = new BatchBuilder(order.getExtendedTypes());
         private ColumnVector @Nullable [] lastKeys;
-        private @Nullable ColumnVector lastNumerics;
+        private @Nullable ColumnVector lastValues;
         private int lastRow;
         private long runBytes;
         private int[] selection = new int[0];
 
         @Override
         public void accept(Batch batch) {
-            Batch extended = order.extendBatch(rejectByNumeric(batch));
+            Batch extended = order.extendBatch(rejectByValue(batch));
             if (rowLimit == NO_LIMIT) {
                 rows.appendAll(extended);
             } else {
@@ -258,9 +258,9 @@ public final class SortOperator {
                     threshold.selectRows((LongVector) order.getKeyVectors(batch)[0], batch.rowCount(), candidates));
         }
 
-        /** The key of a wide numeric is slow to compute, so most rows are rejected by their value. */
-        private Batch rejectByNumeric(Batch batch) {
-            if (lastNumerics == null) {
+        /** The key of a wide numeric or a collated text is slow to compute, so most rows are rejected by their value. */
+        private Batch rejectByValue(Batch batch) {
+            if (lastValues == null) {
                 return batch;
             }
             SortKey key = order.getKeys().getFirst();
@@ -270,7 +270,8 @@ public final class SortOperator {
             int count = 0;
             for (int row = 0; row < candidates.length; row++) {
                 if (values.isNull(row)
-                        || sign * ValueOrder.compare(DataType.NUMERIC, values, row, lastNumerics, lastRow) <= 0) {
+                        || sign * ValueOrder.compare(inputTypes.get(key.column()), values, row, lastValues, lastRow)
+                                <= 0) {
                     candidates[count++] = row;
                 }
             }
@@ -316,7 +317,9 @@ public final class SortOperator {
                 threshold.narrowRange(((LongVector) keys[0]).values()[lastRow]);
             } else if (keys.length > 0) {
                 int column = order.getKeys().getFirst().column();
-                lastNumerics = inputTypes.get(column).kind() == TypeKind.NUMERIC && !keys[0].isNull(lastRow)
+                DataType type = inputTypes.get(column);
+                lastValues = (type.kind() == TypeKind.NUMERIC || ValueOrder.needsComparator(type))
+                                && !keys[0].isNull(lastRow)
                         ? rows.build().columns()[column]
                         : null;
             }
