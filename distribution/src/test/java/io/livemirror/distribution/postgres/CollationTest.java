@@ -40,7 +40,6 @@ class CollationTest extends MirrorTestBase {
             SELECT id FROM customer ORDER BY ARRAY[nullif(city, 'a'), name] DESC, id
             SELECT DISTINCT ON (id % 40) id FROM customer ORDER BY id % 40, name, id
             SELECT count(*) FROM customer a, customer b WHERE a.id < 200 AND b.id < 200 AND (a.tags < b.tags) <> (a.email < b.email)
-            SELECT id FROM customer ORDER BY label, id
             SELECT id FROM customer ORDER BY upper(name) COLLATE "default", id LIMIT 50
             SELECT min(name), max(name), max(city), min(grade), max(tags), min(greatest(name, 'b')) FROM customer
             SELECT count(*) FROM customer WHERE city BETWEEN 'a' AND 'Z' AND grade > 'b' AND name <= ANY ('{B,é}') AND (name, id) > ('a', 5)
@@ -63,6 +62,7 @@ class CollationTest extends MirrorTestBase {
             SELECT count(*) FROM (SELECT name FROM customer EXCEPT ALL SELECT city FROM customer UNION SELECT lower(name) FROM customer) t
             SELECT id FROM customer ORDER BY name COLLATE "C", id
             SELECT id FROM customer ORDER BY part, id
+            SELECT id FROM customer ORDER BY label, id
             SELECT count(*) FROM customer a JOIN customer b ON a.id = b.id + 1 WHERE a.name < b.code AND a.name > 'a' COLLATE "C"
             SELECT attname, collname FROM pg_attribute JOIN pg_collation c ON c.oid = attcollation WHERE attrelid = 'customer'::regclass AND attnum > 0 ORDER BY 1""";
 
