@@ -95,8 +95,9 @@ final class JoinExecution {
         Set<String> names = ConcurrentHashMap.newKeySet();
         run.getInput(new TableScan(scan.table(), columnIds, 1, Expressions.remapColumns(filter, column -> column + 1)))
                 .produceRows(List.of(), () -> batch -> {
-                    // A batch has the rows of one row group.
-                    names.add((String) Values.read(DataType.TEXT, batch.columns()[0], 0));
+                    for (int row = 0; row < batch.rowCount(); row++) {
+                        names.add((String) Values.read(DataType.TEXT, batch.columns()[0], row));
+                    }
                 });
         return sources.stream().filter(source -> names.contains(source.name())).toList();
     }
