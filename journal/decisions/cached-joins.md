@@ -27,6 +27,15 @@ The benchmark changes about 1.7 million row versions of the two tables a second,
 - **A shard key is proved, not trusted.** Disjointness of sets needs all their elements, so no sketch helps. Each node keeps the source of each key of one hash partition, and a run sends the keys of new rows.
   Keys are never removed, so the proof needs no deletions and outlasts long intervals. After a conflict it starts again from the visible rows.
 
+## Measurements
+
+These runs had 4 million rows and 8 clients, on four cores of a busy machine. No answer was wrong. The full size has not run.
+
+| Nodes | Changes a second | p50 | p99 | Cold start |
+| --- | --- | --- | --- | --- |
+| 1 | 15,000 | 13 ms | 30 ms | 21 s, with timeouts |
+| 3 | 10,000 | 45 ms | 1,055 ms, which fails | 70 s, with timeouts |
+
 ## Failures
 
 - **A cold start could sustain itself.** With a timeout of 10 s on overloaded cores, the first proof was cancelled again and again. It now records its progress after every 4 million rows.
