@@ -90,7 +90,7 @@ final class GatewayQuery {
             RemoteFragments remoteFragments,
             SnapshotChooser chooser,
             GatewaySnapshots snapshots,
-            QueryCosts costs,
+            QueryCosts costs, CostPredictor predictor,
             GatewayAdmission admission,
             ScanWorkers workers) {}
 
@@ -393,43 +393,14 @@ final class GatewayQuery {
         if (costAdmission.hasStarted()) {
             return false;
         }
-        prediction = predictCost();
+        prediction = services.predictor.predictCost(request);
         // A dashboard's first run says nothing about the next, which uses the cache.
         boolean isReliable = task.hasFreshnessLimit() ? prediction.shapeHash() != null : prediction.isMeasured();
         task.setPredictedCost(isReliable ? prediction.costNanos() : 0);
         return costAdmission.waitForPermit(GatewayAdmission.chooseLane(request), prediction);
     }
 
-    private CostPrediction predictCost() {
-        Catalog catalog = request.catalog();
-        return services.costs.predictCost(
-                request.plan(),
-                request.isAggregateCacheEnabled(),
-                scan -> KeyLookups.isLookup(
-                                scan, catalog.listIndexedColumnIds(scan.table().id()))
-                        ? 0
-                        : request.estimatedRowCounts().applyAsLong(scan.table().id()),
-                Math.max(1, Math.min(catalog.nodes().size(), catalog.sources().size())),
-                (float) Math.clamp(
-                        2.0 * countReadSources() / Math.max(1, catalog.nodes().size()), 0.01, 1));
-    }
-
-    private int countReadSources() {
-        int selectedCount = request.snapshotOptions().sourceNames().isEmpty()
-                ? request.catalog().sources().size()
-                : request.snapshotOptions().sourceNames().size();
-        AtomicInteger count = new AtomicInteger();
-        PlanNodes.visitNodes(request.plan(), node -> {
-            if (node instanceof Gather gather) {
-                count.accumulateAndGet(
-                        gather.sourceNames() == null
-                                ? selectedCount
-                                : gather.sourceNames().size(),
-                        Math::max);
-            }
-        });
-        return count.get();
-    }
+    
 
     private @Nullable PlanStatistics executePlan(@Nullable QuerySnapshot snapshot) {
         request.evaluationContext().undoSideEffects();
@@ -461,7 +432,7 @@ final class GatewayQuery {
                     new SplitAssigner(replicas, services.workers, services.remoteFragments, request),
                     runtime,
                     request,
-                    services.costs.getScannedRowCount(request.plan(), request.isAggregateCacheEnabled()),
+                    estimateScannedRowCount(),
                     services.costs.isCheap(request.plan(), request.isAggregateCacheEnabled()),
                     prediction.costNanos(),
                     readsAfterFirstRow(request.plan()),
@@ -476,6 +447,14 @@ final class GatewayQuery {
                 () -> batch -> outputBatch(types, batch));
         PlanStatistics counters = runtime.counters();
         return counters == null ? null : planned -> counters.getCounters(masker.apply(planned));
+    }
+
+    /** The first run of a dashboard must build its cache, however many rows it reads. */
+    private long estimateScannedRowCount() {
+        long rowCount = services.costs.getScannedRowCount(request.plan(), request.isAggregateCacheEnabled());
+        return rowCount == QueryCosts.UNKNOWN_ROW_COUNT && prediction.shapeHash() != null && !task.hasFreshnessLimit()
+                ? prediction.rowCount()
+                : rowCount;
     }
 
     private void outputBatch(List<DataType> types, Batch batch) {
@@ -520,7 +499,7 @@ final class GatewayQuery {
         result.addBatch(copy.build(), copy.getRetainedBytes());
     }
 
-    private static boolean isSnapshotFunctionCall(Expression expression) {
+    static boolean isSnapshotFunctionCall(Expression expression) {
         return expression instanceof Expression.Call call
                 && (call.name().equals("snapshot_timestamp") || call.name().equals("late_sources"));
     }

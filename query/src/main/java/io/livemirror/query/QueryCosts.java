@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import java.util.function.ToDoubleFunction;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.plan.PlanNode;
@@ -48,35 +49,32 @@ final class QueryCosts {
     }
 
     /**
-     * Returns the lower of the last two costs, because one run may have missed a cache, or else a guess from the row counts and the plan's shape. A
+     * Returns the lower of the last two costs, because one run may have missed a cache, or else a guess from the rows that pruning leaves and the plan's shape. A
      * plan that reads few rows keeps its lowest cost. Its slow runs are due to a cold or busy node, and would put it in a queue
      * of scans, where it could not correct the prediction.
      */
     CostPrediction predictCost(
             PlanNode plan,
             boolean usesCache,
-            ToLongFunction<PlanNode.TableScan> estimatedRowCounts,
-            int nodeCount,
+            ToLongFunction<PlanNode.TableScan> estimatedRowCounts, ToDoubleFunction<PlanNode.TableScan> scannedFractions, int nodeCount,
             float nodeFraction) {
         Entry entry = findEntry(hashPlan(plan, usesCache));
         long rowCount = countScannedRows(plan, estimatedRowCounts);
-        long nodeRowCount = Math.ceilDiv(rowCount, nodeCount);
+        
         if (entry != null) {
             long costNanos = rowCount <= MAX_SMALL_ROW_COUNT && entry.lowestNanos != NO_COMPLETE_RUN
                     ? entry.lowestNanos
                     : Math.min(entry.lastNanos, entry.previousNanos);
-            return new CostPrediction(costNanos, 0, nodeRowCount, nodeFraction, null, true);
+            return new CostPrediction(costNanos, 0, rowCount, nodeFraction, null, true);
         }
         // The cost of a small plan is mostly fixed, and is higher on a cold node.
         Integer shapeHash = rowCount <= MAX_SMALL_ROW_COUNT ? null : PlanShapes.hashShape(plan);
-        PlanShapes.Usage usage = shapeHash == null ? null : shapes.findUsage(shapeHash);
+        long scannedCount = countScannedRows(plan, scan -> (long) Math.ceil(estimatedRowCounts.applyAsLong(scan) * scannedFractions.applyAsDouble(scan)));
+PlanShapes.Usage usage = shapeHash == null ? null : shapes.findUsage(shapeHash);
         return usage == null
-                ? new CostPrediction(
-                        nodeRowCount * ESTIMATED_NANOS_PER_ROW, 0, nodeRowCount, nodeFraction, shapeHash, false)
+                ? new CostPrediction(scannedCount * ESTIMATED_NANOS_PER_ROW / nodeCount, 0, scannedCount, nodeFraction, shapeHash, false)
                 : new CostPrediction(
-                        (long) (nodeRowCount * usage.nanosPerRow()),
-                        (long) usage.heldBytes(),
-                        nodeRowCount,
+                        (long) (scannedCount * usage.nanosPerRow()), (long) usage.heldBytes(), scannedCount,
                         nodeFraction,
                         shapeHash,
                         true);

@@ -27,7 +27,7 @@ record ScanMode(boolean isLong, int stripedTableId) {
     private static final int MIN_FRESH_STRIPE_COUNT = 64;
 
     /**
-     * @param lastScannedRowCount that of the plan's previous run, or {@link QueryCosts#UNKNOWN_ROW_COUNT}
+     * @param lastScannedRowCount that of the plan's previous run, an estimate, or {@link QueryCosts#UNKNOWN_ROW_COUNT}
      * @param isRepeated whether the gateway has sent the fragment recently, with the aggregate cache enabled
      */
     static ScanMode chooseMode(QueryRequest request, Fragment fragment, long lastScannedRowCount, boolean isRepeated) {

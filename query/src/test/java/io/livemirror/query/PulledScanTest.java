@@ -1,5 +1,9 @@
 package io.livemirror.query;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.livemirror.execution.scan.PruningSample;
+import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.storage.SnapshotPin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.cluster.snapshot.SnapshotOptions;
@@ -30,15 +34,7 @@ class PulledScanTest extends QueryTestBase {
     private static final int STRIPE_ROW_COUNT = 100;
 
     /** A sort makes the fragment one whose rows count only once it is complete. */
-    private static final PlanNode FRAGMENT = new PlanNode.Sort(
-            new PlanNode.TableScan(
-                    TestQueryCluster.TABLE,
-                    List.of(0),
-                    1,
-                    new Expression.Comparison(
-                            ComparisonOperator.GREATER_OR_EQUAL,
-                            new Expression.ColumnReference(0, DataType.BIGINT),
-                            Literal.ofLong(DataType.BIGINT, 0))),
+    private static final PlanNode FRAGMENT = new PlanNode.Sort(createScan(0),
             List.of(new SortKey(0, false, false)));
 
     private final PlanNode plan = new PlanNode.Gather(FRAGMENT, null, false);
@@ -79,6 +75,27 @@ class PulledScanTest extends QueryTestBase {
         waitUntil(() -> runAnalyzedQuery().containsKey("Fragments on scan workers"));
         // The only worker owns all stripes.
         assertThat(runAnalyzedQuery()).containsKey("Fragments moved");
+    }
+
+    /** Each source has four blocks of ascending ids. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "13000, 0.5", "100000, 0.03125"})
+    void sampleFindsTheBlocksThatPruningLeaves(long minId, double expectedFraction) {
+        try (SnapshotPin pin = cluster.getStore(1, 1).pinSnapshot(100)) {
+            assertThat(PruningSample.estimateScannedFraction(createScan(minId), new PinnedSource(1, "", pin)))
+                    .isEqualTo(expectedFraction);
+        }
+    }
+
+    private static PlanNode.TableScan createScan(long minId) {
+        return new PlanNode.TableScan(
+                    TestQueryCluster.TABLE,
+                    List.of(0),
+                    1,
+                    new Expression.Comparison(
+                            ComparisonOperator.GREATER_OR_EQUAL,
+                            new Expression.ColumnReference(0, DataType.BIGINT),
+                            Literal.ofLong(DataType.BIGINT, minId)));
     }
 
     static IntStream listSeeds() {

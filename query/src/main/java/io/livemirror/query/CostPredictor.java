@@ -1,0 +1,93 @@
+package io.livemirror.query;
+
+import io.livemirror.core.error.LivemirrorException;
+import io.livemirror.core.time.Clock;
+import io.livemirror.cluster.source.SourceWatermark;
+import io.livemirror.storage.SnapshotPin;
+import io.livemirror.storage.SourceStore;
+import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.execution.expression.ConstantFolder;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.ExpressionProperties;
+import io.livemirror.execution.expression.Expressions;
+import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.execution.plan.PlanNode.TableScan;
+import io.livemirror.execution.plan.PlanNodes;
+import io.livemirror.execution.scan.KeyLookups;
+import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.execution.scan.PruningSample;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Gives {@link QueryCosts} the rows and the nodes that a request reads. */
+record CostPredictor(QueryNode node, ServingStores stores, QueryCosts costs) {
+    /** Scanning fewer rows costs little more than the sample. */
+    private static final long MIN_SAMPLED_ROW_COUNT = 4_000_000;
+
+    private static final double MIN_NODE_FRACTION = 0.01;
+
+    CostPrediction predictCost(QueryRequest request) {
+        int nodeCount = Math.max(1, request.catalog().nodes().size());
+        int sourceCount = countReadSources(request);
+        return costs.predictCost(
+                request.plan(),
+                request.isAggregateCacheEnabled(),
+                scan -> countRows(scan, request),
+                scan -> estimateScannedFraction(scan, request),
+                Math.clamp(request.catalog().sources().size(), 1, nodeCount),
+                (float) Math.clamp(2.0 * sourceCount / nodeCount, MIN_NODE_FRACTION, 1));
+    }
+
+    private static long countRows(TableScan scan, QueryRequest request) {
+        int tableId = scan.table().id();
+        return KeyLookups.isLookup(scan, request.catalog().listIndexedColumnIds(tableId))
+                ? 0
+                : request.estimatedRowCounts().applyAsLong(tableId);
+    }
+
+    private static int countReadSources(QueryRequest request) {
+        List<String> selectedNames = request.snapshotOptions().sourceNames();
+        int selectedCount = selectedNames.isEmpty() ? request.catalog().sources().size() : selectedNames.size();
+        AtomicInteger count = new AtomicInteger();
+        PlanNodes.visitNodes(request.plan(), node -> {
+            if (node instanceof PlanNode.Gather gather) {
+                List<String> names = gather.sourceNames();
+                count.accumulateAndGet(names == null ? selectedCount : names.size(), Math::max);
+            }
+        });
+        return count.get();
+    }
+
+    /** One of this node's replicas stands for all sources. Returns 1 if it has none, or the sample could wait for the object store. */
+    private double estimateScannedFraction(TableScan scan, QueryRequest request) {
+        Expression filter = scan.filter();
+        if (filter == null
+                || countRows(scan, request) < MIN_SAMPLED_ROW_COUNT
+                || node.downloads().mayScanDownload()
+                || Expressions.containsNode(filter, GatewayQuery::isSnapshotFunctionCall)
+                || Expressions.containsNode(filter, ExpressionProperties::isSideEffectNode)) {
+            return 1;
+        }
+        Map.Entry<Integer, SourceStore> replica = stores.getStores().firstEntry();
+        if (replica == null) {
+            return 1;
+        }
+        SourceStore store = replica.getValue();
+        long watermark = store.getWatermark();
+        try (SnapshotPin pin = store.pinSnapshot(
+                watermark == SourceWatermark.FINISHED_WATERMARK ? Clock.SYSTEM.getWallMicros() : watermark)) {
+            TableScan bound = new TableScan(
+                    scan.table(),
+                    scan.columnIds(),
+                    scan.outputColumnCount(),
+                    ConstantFolder.foldForExecution(filter, request.evaluationContext()));
+            return pin == null
+                    ? 1
+                    : PruningSample.estimateScannedFraction(bound, new PinnedSource(replica.getKey(), "", pin));
+        } catch (LivemirrorException _) {
+            // The scan reports a damaged replica or a changed column, or reads another replica.
+            return 1;
+        }
+    }
+}
