@@ -2,7 +2,7 @@
 
 ## Problem
 
-With 3 billion rows on 24 machines of 4 cores, scans of 0.1 s took 8 s under load while two fifths of the cores were idle. Thread dumps had 605 threads in
+[With 3 billion rows](../full-size-0.6.0.md) on 24 machines of 4 cores, scans of 0.1 s took 8 s under load while two fifths of the cores were idle. Thread dumps had 605 threads in
 `SlotPool.acquireSlot`, most of them on the two nodes with 26 to 38% CPU steal. Nothing recorded where one query's time went.
 
 ## What reading found
@@ -28,3 +28,5 @@ A node that has less CPU time than its share of the scans needs builds an unboun
 ## Where the time goes
 
 `system.query_tasks` has one row for each task, with the time of each mechanism above in its own column.
+On a machine with a load average of 200, the fragments of `analyst-mix` on one node computed for 2.5 s, woke up for 26 s, were preempted in their slots for 89 s, and queued for 268 s.
+So a long wait for a slot can mean only that the holders get no core.

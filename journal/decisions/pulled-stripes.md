@@ -22,7 +22,7 @@ The gateway's own share runs as a fragment too, because rows that it has pushed 
 
 ## What does not move
 
-- A fragment with an exchange needs all its nodes to the end. It avoids nodes that lose a third of their hedges, which probes and dashboards reveal within a few queries.
+- A fragment with an exchange needs all its nodes to the end. It avoids nodes on which a third of the fragments are late, which probes and dashboards reveal within a few queries.
 - A scan that streams its rows, or ends at a `LIMIT`, keeps its nodes.
 - A join within each source moves as whole sources, since each piece of the probe table would repeat the build.
 - A cached aggregate's scan is only hedged. Its partial results are useful only on a replica that has all of a source's.

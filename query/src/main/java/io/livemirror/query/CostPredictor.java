@@ -1,11 +1,9 @@
 package io.livemirror.query;
 
+import io.livemirror.cluster.source.ServingStores;
+import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.time.Clock;
-import io.livemirror.cluster.source.SourceWatermark;
-import io.livemirror.storage.SnapshotPin;
-import io.livemirror.storage.SourceStore;
-import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.execution.expression.ConstantFolder;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionProperties;
@@ -16,6 +14,8 @@ import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scan.KeyLookups;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.scan.PruningSample;
+import io.livemirror.storage.SnapshotPin;
+import io.livemirror.storage.SourceStore;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,7 +48,8 @@ record CostPredictor(QueryNode node, ServingStores stores, QueryCosts costs) {
 
     private static int countReadSources(QueryRequest request) {
         List<String> selectedNames = request.snapshotOptions().sourceNames();
-        int selectedCount = selectedNames.isEmpty() ? request.catalog().sources().size() : selectedNames.size();
+        int selectedCount =
+                selectedNames.isEmpty() ? request.catalog().sources().size() : selectedNames.size();
         AtomicInteger count = new AtomicInteger();
         PlanNodes.visitNodes(request.plan(), node -> {
             if (node instanceof PlanNode.Gather gather) {

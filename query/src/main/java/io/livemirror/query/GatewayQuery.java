@@ -1,6 +1,5 @@
 package io.livemirror.query;
 
-import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.NamedSnapshot;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.snapshot.ReadTimestamps;
@@ -28,7 +27,6 @@ import io.livemirror.execution.plan.PlanNode.Gather;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.execution.plan.PlanStatistics;
-import io.livemirror.execution.scan.KeyLookups;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +88,8 @@ final class GatewayQuery {
             RemoteFragments remoteFragments,
             SnapshotChooser chooser,
             GatewaySnapshots snapshots,
-            QueryCosts costs, CostPredictor predictor,
+            QueryCosts costs,
+            CostPredictor predictor,
             GatewayAdmission admission,
             ScanWorkers workers) {}
 
@@ -399,8 +398,6 @@ final class GatewayQuery {
         task.setPredictedCost(isReliable ? prediction.costNanos() : 0);
         return costAdmission.waitForPermit(GatewayAdmission.chooseLane(request), prediction);
     }
-
-    
 
     private @Nullable PlanStatistics executePlan(@Nullable QuerySnapshot snapshot) {
         request.evaluationContext().undoSideEffects();

@@ -137,6 +137,7 @@ final class GatherExecution {
         long receivedRowCount;
         long cpuNanos;
         boolean wasHedged;
+        boolean isLate;
         StripeQueue.@Nullable Unit unit;
         /** Set if the held rows were passed on before the attempt, or its stage, had completed. A stage shares one. */
         @Nullable
@@ -566,7 +567,7 @@ final class GatherExecution {
         } else if (late.hedges.stream().noneMatch(other -> attempts.containsKey(other.remote))) {
             discardAttempt(late);
             remoteFragments.recordSilence(late.remote.getNodeId());
-            remoteFragments.getSlowNodes().recordLoss(late.remote.getNodeId());
+            recordLateness(late);
             late.hedges.forEach(this::deliverHeldRows);
         }
     }
@@ -667,7 +668,13 @@ final class GatherExecution {
         while (!attempts.isEmpty()) {
             consumeProgress(group.waitForProgress());
             if (group.takeHedgeSignal()) {
-                List.copyOf(attempts.values()).forEach(late -> startHedges(late, _ -> true));
+                for (Attempt late : List.copyOf(attempts.values())) {
+                    // Small fragments cost the same, so a late one shows a slow node even if no hedge overtakes it.
+                    if (isSmall) {
+                        recordLateness(late);
+                    }
+                    startHedges(late, _ -> true);
+                }
             }
         }
     }
@@ -681,9 +688,18 @@ final class GatherExecution {
         }
     }
 
+    private void recordLateness(Attempt attempt) {
+        if (!attempt.isLate) {
+            attempt.isLate = true;
+            remoteFragments.getSlowNodes().recordLateness(attempt.remote.getNodeId());
+        }
+    }
+
     /** The node gets its next unit before the gateway processes the rows of this one. */
     private void recordCompletion(Attempt attempt) {
-        remoteFragments.getSlowNodes().recordCompletion(attempt.remote.getNodeId());
+        if (!attempt.isLate) {
+            remoteFragments.getSlowNodes().recordCompletion(attempt.remote.getNodeId());
+        }
         if (stripeQueue != null && attempt.unit != null) {
             stripeQueue.recordCompletion(attempt.unit, attempt.cpuNanos, attempt.receivedRowCount, System.nanoTime());
             startUnits(stripeQueue);

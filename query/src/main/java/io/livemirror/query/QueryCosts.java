@@ -1,6 +1,5 @@
 package io.livemirror.query;
 
-import java.util.function.ToDoubleFunction;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.ExpressionProperties;
 import io.livemirror.execution.plan.PlanNode;
@@ -9,6 +8,7 @@ import io.livemirror.execution.plan.PlanRewriter;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +56,13 @@ final class QueryCosts {
     CostPrediction predictCost(
             PlanNode plan,
             boolean usesCache,
-            ToLongFunction<PlanNode.TableScan> estimatedRowCounts, ToDoubleFunction<PlanNode.TableScan> scannedFractions, int nodeCount,
+            ToLongFunction<PlanNode.TableScan> estimatedRowCounts,
+            ToDoubleFunction<PlanNode.TableScan> scannedFractions,
+            int nodeCount,
             float nodeFraction) {
         Entry entry = findEntry(hashPlan(plan, usesCache));
         long rowCount = countScannedRows(plan, estimatedRowCounts);
-        
+
         if (entry != null) {
             long costNanos = rowCount <= MAX_SMALL_ROW_COUNT && entry.lowestNanos != NO_COMPLETE_RUN
                     ? entry.lowestNanos
@@ -69,12 +71,21 @@ final class QueryCosts {
         }
         // The cost of a small plan is mostly fixed, and is higher on a cold node.
         Integer shapeHash = rowCount <= MAX_SMALL_ROW_COUNT ? null : PlanShapes.hashShape(plan);
-        long scannedCount = countScannedRows(plan, scan -> (long) Math.ceil(estimatedRowCounts.applyAsLong(scan) * scannedFractions.applyAsDouble(scan)));
-PlanShapes.Usage usage = shapeHash == null ? null : shapes.findUsage(shapeHash);
+        long scannedCount = countScannedRows(plan, scan ->
+                (long) Math.ceil(estimatedRowCounts.applyAsLong(scan) * scannedFractions.applyAsDouble(scan)));
+        PlanShapes.Usage usage = shapeHash == null ? null : shapes.findUsage(shapeHash);
         return usage == null
-                ? new CostPrediction(scannedCount * ESTIMATED_NANOS_PER_ROW / nodeCount, 0, scannedCount, nodeFraction, shapeHash, false)
+                ? new CostPrediction(
+                        scannedCount * ESTIMATED_NANOS_PER_ROW / nodeCount,
+                        0,
+                        scannedCount,
+                        nodeFraction,
+                        shapeHash,
+                        false)
                 : new CostPrediction(
-                        (long) (scannedCount * usage.nanosPerRow()), (long) usage.heldBytes(), scannedCount,
+                        (long) (scannedCount * usage.nanosPerRow()),
+                        (long) usage.heldBytes(),
+                        scannedCount,
                         nodeFraction,
                         shapeHash,
                         true);

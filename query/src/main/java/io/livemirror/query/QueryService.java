@@ -91,13 +91,14 @@ public final class QueryService implements QueryGateway, AutoCloseable {
                 new CacheRefresher(stores, timer),
                 new DownloadMonitor(stores, catalogs));
         RemoteFragments remoteFragments = new RemoteFragments(node);
- QueryCosts costs = new QueryCosts();
+        QueryCosts costs = new QueryCosts();
         services = new GatewayQuery.Services(
                 node,
                 remoteFragments,
                 new SnapshotChooser(node, Clock.SYSTEM),
                 new GatewaySnapshots(node),
-                costs, new CostPredictor(node, stores, costs),
+                costs,
+                new CostPredictor(node, stores, costs),
                 new GatewayAdmission(node),
                 new ScanWorkers(catalogs, remoteFragments));
         permitCoordinator = new PermitCoordinator(node.transport());

@@ -3,9 +3,9 @@ package io.livemirror.query;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The nodes that have lost many of this gateway's recent hedges. Work that cannot move once it has started avoids them. Thread-safe. */
+/** The nodes on which many of this gateway's recent fragments were late. Work that cannot move once it has started avoids them. Thread-safe. */
 final class SlowNodes {
-    /** Three losses in a row make a node slow, as does a loss in every third fragment. */
+    /** Three late fragments in a row make a node slow, as does every third one. */
     private static final double MIN_LATE_FRACTION = 0.3;
 
     private static final double SAMPLE_WEIGHT = 0.125;
@@ -17,7 +17,7 @@ final class SlowNodes {
 
     private final Map<Integer, Double> lateFractions = new ConcurrentHashMap<>();
 
-    void recordLoss(int nodeId) {
+    void recordLateness(int nodeId) {
         lateFractions.merge(nodeId, SAMPLE_WEIGHT, (fraction, _) -> fraction + SAMPLE_WEIGHT * (1 - fraction));
     }
 

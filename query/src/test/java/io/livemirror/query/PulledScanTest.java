@@ -1,9 +1,5 @@
 package io.livemirror.query;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.livemirror.execution.scan.PruningSample;
-import io.livemirror.execution.scan.PinnedSource;
-import io.livemirror.storage.SnapshotPin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.cluster.snapshot.SnapshotOptions;
@@ -15,6 +11,9 @@ import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.memory.QueryOwner;
 import io.livemirror.execution.plan.PlanNode;
 import io.livemirror.execution.plan.SortKey;
+import io.livemirror.execution.scan.PinnedSource;
+import io.livemirror.execution.scan.PruningSample;
+import io.livemirror.storage.SnapshotPin;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Nodes pull a scan's stripes. Each row must arrive once, although units move, run twice, and lose their nodes. */
@@ -34,8 +34,7 @@ class PulledScanTest extends QueryTestBase {
     private static final int STRIPE_ROW_COUNT = 100;
 
     /** A sort makes the fragment one whose rows count only once it is complete. */
-    private static final PlanNode FRAGMENT = new PlanNode.Sort(createScan(0),
-            List.of(new SortKey(0, false, false)));
+    private static final PlanNode FRAGMENT = new PlanNode.Sort(createScan(0), List.of(new SortKey(0, false, false)));
 
     private final PlanNode plan = new PlanNode.Gather(FRAGMENT, null, false);
 
@@ -89,13 +88,13 @@ class PulledScanTest extends QueryTestBase {
 
     private static PlanNode.TableScan createScan(long minId) {
         return new PlanNode.TableScan(
-                    TestQueryCluster.TABLE,
-                    List.of(0),
-                    1,
-                    new Expression.Comparison(
-                            ComparisonOperator.GREATER_OR_EQUAL,
-                            new Expression.ColumnReference(0, DataType.BIGINT),
-                            Literal.ofLong(DataType.BIGINT, minId)));
+                TestQueryCluster.TABLE,
+                List.of(0),
+                1,
+                new Expression.Comparison(
+                        ComparisonOperator.GREATER_OR_EQUAL,
+                        new Expression.ColumnReference(0, DataType.BIGINT),
+                        Literal.ofLong(DataType.BIGINT, minId)));
     }
 
     static IntStream listSeeds() {

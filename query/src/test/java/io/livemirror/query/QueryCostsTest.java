@@ -1,12 +1,12 @@
 package io.livemirror.query;
 
-import io.livemirror.execution.expression.ComparisonOperator;
-import io.livemirror.execution.expression.Literal;
-import io.livemirror.execution.expression.Expression;
-import io.livemirror.execution.plan.PlanNode;
-import io.livemirror.core.type.DataType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Literal;
+import io.livemirror.execution.plan.PlanNode;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,10 +50,12 @@ class QueryCostsTest {
     void incompleteRunIsOnlyALowerBound() {
         QueryCosts costs = new QueryCosts();
         costs.recordIncompleteRun(QueryTestBase.ALL_ROWS, true, 5);
-        assertThat(costs.predictCost(QueryTestBase.ALL_ROWS, true, _ -> 1, _ -> 1, 1, 1).costNanos())
+        assertThat(costs.predictCost(QueryTestBase.ALL_ROWS, true, _ -> 1, _ -> 1, 1, 1)
+                        .costNanos())
                 .isEqualTo(5);
         costs.recordCost(QueryTestBase.ALL_ROWS, true, 300);
-        assertThat(costs.predictCost(QueryTestBase.ALL_ROWS, true, _ -> 1, _ -> 1, 1, 1).costNanos())
+        assertThat(costs.predictCost(QueryTestBase.ALL_ROWS, true, _ -> 1, _ -> 1, 1, 1)
+                        .costNanos())
                 .isEqualTo(300);
     }
 }

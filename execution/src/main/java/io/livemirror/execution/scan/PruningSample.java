@@ -1,9 +1,9 @@
 package io.livemirror.execution.scan;
 
 import io.livemirror.core.encoding.EncodedColumn;
+import io.livemirror.execution.plan.PlanNode.TableScan;
 import io.livemirror.storage.RowGroupReader;
 import io.livemirror.storage.RowGroupView;
-import io.livemirror.execution.plan.PlanNode.TableScan;
 import java.util.List;
 
 /** Estimates which part of a source's rows a scan reads after minimums and maximums have pruned its row groups and blocks. It reads no rows. */
@@ -16,13 +16,14 @@ public final class PruningSample {
     /** Returns a fraction above 0, since matching rows can lie between the samples. {@code scan} has no parameters. */
     public static double estimateScannedFraction(TableScan scan, PinnedSource source) {
         List<ColumnRange> ranges = ScanFilter.analyzeFilter(scan).ranges();
-        List<RowGroupView> views =
-                ranges.isEmpty() ? List.of() : source.pin().getRowGroups(scan.table().id());
+        List<RowGroupView> views = ranges.isEmpty()
+                ? List.of()
+                : source.pin().getRowGroups(scan.table().id());
         int sampleCount = Math.min(views.size(), MAX_ROW_GROUP_COUNT);
         double sampledRowCount = 0;
         double scannedRowCount = 0;
         for (int index = 0; index < sampleCount; index++) {
-            RowGroupView view = views.get((int) ((2L * index + 1) * views.size() / (2 * sampleCount)));
+            RowGroupView view = views.get((int) ((2L * index + 1) * views.size() / (2L * sampleCount)));
             sampledRowCount += view.getRowCount();
             scannedRowCount += view.getRowCount() * sampleBlocks(scan, source, view, ranges);
         }
@@ -42,7 +43,7 @@ public final class PruningSample {
                     return 0;
                 }
                 for (int index = 0; index < sampleCount; index++) {
-                    int blockIndex = (int) ((2L * index + 1) * blockCount / (2 * sampleCount));
+                    int blockIndex = (int) ((2L * index + 1) * blockCount / (2L * sampleCount));
                     remainingMask &= range.rejectsAll(column.getBlockStatistics(blockIndex)) ? ~(1 << index) : -1;
                 }
             }

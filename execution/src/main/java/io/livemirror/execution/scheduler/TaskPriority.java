@@ -29,7 +29,7 @@ final class TaskPriority {
 
     private final boolean hasFreshnessLimit;
     private final ResourceShare share;
- private final boolean hasNoRole;
+    private final boolean hasNoRole;
     private final long startMicros;
     private final LongSupplier cpuNanos;
 
@@ -42,7 +42,7 @@ final class TaskPriority {
     TaskPriority(boolean hasFreshnessLimit, QueryOwner owner, LongSupplier cpuNanos) {
         this.hasFreshnessLimit = hasFreshnessLimit;
         share = owner.share();
- hasNoRole = share.equals(ResourceShare.SYSTEM);
+        hasNoRole = share.equals(ResourceShare.SYSTEM);
         startMicros = owner.startMicros() != 0 ? owner.startMicros() : Clock.SYSTEM.getWallMicros();
         this.cpuNanos = cpuNanos;
     }
