@@ -8,7 +8,7 @@
 | Binary `COPY` sent an opaque column's text. | It is refused. Refusing always broke ADBC, which describes a query as `text` and then copies it, so that sequence is allowed. | `SourceTypesTest` |
 | `max_staleness` ignored materialized views. | The commit of a refresh stores its oldest snapshot. | `MaterializedViewFreshnessTest` |
 | `livemirror.max_staleness` and misspelled hints set no limit. | Both are errors. An alias was rejected, because the planner's checks of `set_config` compare names. | `SettingsTest` |
-| `VACUUM FULL` left an upload on MinIO. | It lists the whole bucket's uploads, and fails if it may not. | `S3BucketTest` |
+| `VACUUM FULL` left an upload on MinIO. | It lists the whole bucket's uploads, and fails if it may not. Only a proxy and a mock were tested. MinIO is said to answer that listing from a cache, so its restart may hide an upload; a marker object per upload would not depend on that. | `S3BucketTest` |
 | QUERY56 | A correlated subquery with a side effect is never decorrelated, and `SideEffectLimits` refuses what would still precede a `LIMIT`. | `SetConfigTest` |
 
 Of 235 generated statements with side effects, 27 are now refused, and 4 differ from PostgreSQL 18 in their effects alone. In those its own plan decides: two inputs beside an empty one,
@@ -23,6 +23,6 @@ the condition of a join that it removes, and the rows that `IN` reads.
 | The condition of an unneeded `LEFT JOIN` runs side effects. | Reproduced, and unchanged: PostgreSQL skips them only if it can prove the join unique. The manual says so. |
 | The date `010203` is read as 2001-02-03. | Refuted as a bug: PostgreSQL reads the same. |
 | A view reads a renamed table until its successor is published. | Not a wrong answer: PostgreSQL's view follows the rename too. Not run. |
-| Put-backs that deviate from the procedure | Open. `operator/put_back_survives_deviations.py` starts an empty node first, or kills the first start, and has not yet run to its end. |
+| Put-backs that deviate from the procedure | Not reproduced in one run of `operator/put_back_survives_deviations.py`, which starts an empty node first, or kills all nodes after the first catalog write. The copy's rows and a later `REVOKE` survived. An earlier run timed out in `admin recover` while its checkout was being rebuilt. |
 | `source load` and defaults during an upgrade from before 0.5.0 | Cannot occur: a cluster now runs at feature level 4 or above. |
 | A date after the year 294276, an unreferenced `WITH` query's privileges, missing catalog views, `SUBSCRIBE` or pipelining over HTTP, a backup's directory sync, views after `FINISH FORCE` or a put-back | Each is an error or a wait as reported, and no loss, wrong answer or leak. Not run. |
