@@ -23,6 +23,12 @@ A job's average hides the start of its cluster, so the queue also starts nothing
 The first records come from a machine with a load of 200 to 400, so their seconds are too high. 113 end-to-end classes took 10,500 s and 12,600 CPU seconds,
 with 1.9 GB each on average. That is at least 6.6 minutes of 32 cores, before the modules' classes and the scripts.
 
+## Deleting scripts
+
+A script may go once a JUnit class fails without its bug's fix. Of 653 files, 245 belong to one bug whose entry names a module's class. Only 21 of their fixes
+could still be reverted by `patch`; 5 of those did not compile, 6 failed no named class of a module, and 10 failed one. Eight of those ten scripts are deleted; two also show a second bug.
+The others need a build of each fix's own commit. Six more scripts ran nodes of releases that no longer upgrade node by node. Commit e24fd8cb has all of them.
+
 ## What stands in the way
 
 - The suite is bound by CPU. A node's start costs several CPU seconds, and the classes start hundreds of nodes.
