@@ -106,7 +106,7 @@ class Workload:
             case.start_connector()
             case.wait_for_stream()
             url = self.kafka.format_url(case.name)
-            self.cluster.execute_sql(1, f"CREATE SOURCE {case.name} FROM KAFKA '{url}' {case.format_source_options(False)}")
+            self.cluster.execute_sql(1, f"CREATE SOURCE {case.name} FROM KAFKA '{url}' {case.format_source_options(self.cluster.launcher != LAUNCHER)}")
 
     def start_workload(self, has_kafka: bool = True) -> None:
         for source in self.cluster.start_cluster(source_count=1):
