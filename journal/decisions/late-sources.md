@@ -28,6 +28,14 @@ A source becomes silent only while another follows the clock and has applied 20,
 
 None of the rejected options was built; they were rejected by these arguments.
 
+## Measurement
+
+A scaled-down run on three shared cores: three nodes of `1g`, three sources of 50,000 rows and 5,000 updates a second each, one of them silent, and ten queries a second
+with `max_staleness = '500ms'` and `max_late_sources = 1`. No query was refused, and dead rows (about 45,000), history (under 1 MiB) and objects (13 MB) stayed flat.
+
+The node's own directory still grew by 80 MB a minute. The silent source's last heartbeats kept every later log segment, until those were a sixteenth of the budget.
+They are now truncated once the others have filled one segment.
+
 ## What remains
 
 - The horizon stops while a silent source catches up, so history grows for that time. Letting it advance would freeze the snapshot for good if the source keeps a constant lag.

@@ -83,6 +83,33 @@ class S3BucketTest {
         assertThat(attemptCount).hasValue(4 * requestCount);
     }
 
+    @Test
+    @Timeout(120)
+    void throttledReadOutlastsTheAttemptsOfOneCallAndAnAbsentKeyIsDeleted() throws Exception {
+        AtomicInteger readCount = new AtomicInteger();
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    boolean isDeletion = exchange.getRequestMethod().equals("DELETE");
+                    int status = isDeletion ? 404 : readCount.incrementAndGet() <= 4 ? 503 : 206;
+                    String response = status == 206
+                            ? "data"
+                            : "<Error><Code>%s</Code></Error>".formatted(isDeletion ? "NoSuchKey" : "SlowDown");
+                    exchange.sendResponseHeaders(status, response.length());
+                    exchange.getResponseBody().write(response.getBytes(UTF_8));
+                    exchange.close();
+                });
+        server.start();
+        URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        try (S3Bucket bucket = new S3Bucket(new S3Settings("mirror", "", "us-east-1", endpoint, "test", "secret", 0))) {
+            assertThat(bucket.getRange("object", 0, 4)).asString(UTF_8).isEqualTo("data");
+            bucket.delete("absent");
+        } finally {
+            server.stop(0);
+        }
+
+        assertThat(readCount).hasValue(5);
+    }
+
     /** The server applies each request, and the response to its first attempt is lost. */
     @Test
     void multipartUploadWithLostResponsesStoresTheWholeObject() throws Exception {

@@ -26,6 +26,7 @@ class MovePlannerTest {
     private Catalog catalog = Catalog.createInitial("test");
     private final Set<Integer> lostNodeIds = new HashSet<>();
     private final Set<Integer> joiningNodeIds = new HashSet<>();
+    private final Set<Integer> fullNodeIds = new HashSet<>();
     private final Set<Integer> coldNodeIds = new HashSet<>();
     private final Set<Integer> quorumlessSourceIds = new HashSet<>();
     private IntToDoubleFunction weights = _ -> 1;
@@ -37,6 +38,20 @@ class MovePlannerTest {
         assertThat(listLoads(Role.LEADER)).containsOnly(16.0);
         assertThat(listLoads(Role.SERVING)).containsOnly(32.0);
         assertThat(converge()).isZero();
+    }
+
+    @Test
+    void fullNodeGetsOnlyReplicasThatNoOtherCanTake() {
+        addNodes(1, 3, 1);
+        addSources(6);
+        addNodes(4, 4, 1);
+        fullNodeIds.add(4);
+        assertThat(converge()).isZero();
+
+        lostNodeIds.add(1);
+        converge();
+        assertThat(listLoads(Role.LOG)).containsExactly(0.0, 6.0, 6.0, 6.0);
+        assertThat(listLoads(Role.SERVING).getLast()).isZero();
     }
 
     @Test
@@ -262,7 +277,7 @@ class MovePlannerTest {
         return new MovePlanner(
                         catalog,
                         new NodeStates(
-                                settledNodeIds, Set.of(), lostNodeIds, Set.of(), Set.of(), lostNodeIds, lostNodeIds),
+                                settledNodeIds, Set.of(), lostNodeIds, Set.of(), fullNodeIds, lostNodeIds, lostNodeIds),
                         healths,
                         weights)
                 .planRound();

@@ -45,7 +45,7 @@ final class EntryRelocator {
         this.node = node;
         log = group.getLog();
         wal = node.getWal();
-        budgetBytes = node.getOptions().budgetBytes();
+        budgetBytes = node.getOptions().getRetentionBytes();
         reader = new EntryReader(group, wal);
     }
 

@@ -26,6 +26,8 @@ public record LogOptions(
     public static final long MIN_BUDGET_BYTES = 512 << 20;
 
     static final int HEAP_BYTES_PER_ENTRY = 160;
+
+    private static final long MAX_RETENTION_BYTES = 8L << 30;
     /** A group holds a window for replay and one for replication, and a read adds a part of one to each. */
     private static final double BODY_BYTES_PER_WINDOW_BYTE = 2.4;
 
@@ -56,6 +58,11 @@ public record LogOptions(
     public LogOptions withDiskNeverRollsBack(boolean neverRollsBack) {
         return new LogOptions(
                 segmentBytes, budgetBytes, maxEntryCount, totalWindowBytes, electionTimeoutNanos, neverRollsBack);
+    }
+
+    /** Returns the size to which the log's housekeeping relates. A larger budget serves only outages of the object store. */
+    long getRetentionBytes() {
+        return Math.min(budgetBytes, MAX_RETENTION_BYTES);
     }
 
     /** Returns the shortest silence of a leader that starts an election: three and a half heartbeat intervals. */

@@ -394,6 +394,14 @@ public final class RaftGroup {
         return node.computeRetention(log);
     }
 
+    /** Returns whether the other groups have filled a segment since this one's last entry, which keeps all later segments live. */
+    public boolean isIdleInOldSegment() {
+        long durableIndex = log.getDurableIndex();
+        return durableIndex > log.getSnapshot().index()
+                && node.getWal().countBytesSince(log.getEntries().getPosition(durableIndex))
+                        > node.getOptions().segmentBytes();
+    }
+
     /** Returns whether an erasure of the write-ahead log waits for this group to truncate. */
     public boolean delaysErasure() {
         return node.getWal().awaitsRelease(log.getFirstPosition());

@@ -35,8 +35,6 @@ public final class ReplicatedLog implements Closeable {
     private static final int MAX_SEND_WINDOW_BYTES = 32 << 20;
 
     private static final int MAX_WINDOW_BYTES = 4 << 20;
-    /** A larger budget serves only outages of the object store. A replica that far behind restores a checkpoint sooner than it replays. */
-    private static final long MAX_RETENTION_BYTES = 8L << 30;
 
     private static final long MIN_STALL_NANOS = 20_000_000;
 
@@ -225,8 +223,7 @@ public final class ReplicatedLog implements Closeable {
         // A group is responsible for the node's entries only if it has at least an equal share of them.
         long sharedEntryCount = Math.min(space.countEntries(), log.computeWeightedEntryCount() * groups.size());
         return Math.max(
-                (double) wal.countBytesSince(log.getFirstPosition())
-                        / Math.min(options.budgetBytes(), MAX_RETENTION_BYTES),
+                (double) wal.countBytesSince(log.getFirstPosition()) / options.getRetentionBytes(),
                 (double) sharedEntryCount / options.maxEntryCount());
     }
 

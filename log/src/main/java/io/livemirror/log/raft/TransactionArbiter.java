@@ -70,8 +70,8 @@ final class TransactionArbiter {
         LogSpace.Usage open = space.getOpenUsage();
         deadlockTickCount = isDeadlocked(isDiskLow, open) ? deadlockTickCount + 1 : 0;
         // Otherwise the other members would go on, and relay to this one until its disk or its heap is exhausted.
-        stopsWriters =
-                (isDiskLow && open.bytes() > options.budgetBytes()) || open.entryCount() > options.maxEntryCount();
+        stopsWriters = (isDiskLow && open.bytes() > options.getRetentionBytes())
+                || open.entryCount() > options.maxEntryCount();
         RaftGroup largest = openGroups.stream()
                 .filter(group -> !getTransaction(group).pinsMostlyEarlierEntries())
                 .max(PRIORITY)

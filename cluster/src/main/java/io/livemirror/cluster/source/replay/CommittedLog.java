@@ -111,6 +111,7 @@ public final class CommittedLog {
                 && heartbeatCount > 0
                 && (heartbeatCount >= MAX_HEARTBEAT_COUNT
                         || retention >= HEARTBEAT_TRUNCATION_RETENTION
+                        || group.isIdleInOldSegment()
                         || group.delaysErasure())) {
             compact(limitIndex, findCheckpointName());
         }
