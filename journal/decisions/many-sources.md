@@ -28,3 +28,20 @@ At 48 sources and the target rate, only the two idle sources are that slow.
 | --- | --- |
 | An interval that follows the measured rate of batches | Senders round it up to their tick, so it would oscillate around a multiple, with the lag of the longer interval and the cost of the shorter. |
 | Heartbeats without a log entry | A later transaction's timestamp is raised above the watermark, so every member needs it durably. At 500 changes a second and 28 ms, 97% of the batches have changes anyway. |
+
+## What still stands in the way
+
+These are single runs of 25 s on 32 cores of a shared host, with 50 million rows, all clients and a profiler, and every change above. The figures of threads are cores, summed over three nodes.
+
+| Sources, changes a second | Lag p50; p99, ms | CPU seconds per million | Queries | Replay | Validation | Log | Files | Collector |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 48, 3.5 M | 6.6; 16.3 | 4.09 | 2.8 | 4.9 | 1.7 | 1.9 | 0.8 | |
+| 48, 5 M | 10.3; 50.3 | 3.86 | 4.2 | 7.2 | 2.2 | 1.8 | 1.5 | |
+| 200, 3.5 M | 71; 283 | 5.96 | 6.3 | 5.9 | 2.0 | 1.8 | 1.6 | 2.0 |
+| The same, with nodes that ask for 11 ms between batches instead of 6 | 61; 252 | 5.79 | | | | | | |
+| 1,000, 0.5 M | No result within 150 s | | | | | | | |
+
+The host withheld cores during both runs with 200 sources. The build before these changes had 32; 74 ms with 200 sources, and 210; 1,103 ms with 1,000, in other runs. So **no gain with many sources is shown**.
+
+With 200 sources the nodes' cores are saturated, and not their log threads. Of the 6.5 cores that the sources add, 3.5 go to queries, 1 to replay, 0.8 to files, and most of the rest to the collector. The queues had already lengthened the intervals in both runs, so the second says little.
+One log for each group of sources would therefore probably not make 200 sources pass, unless the group also shared its tables. It was not built. At 1,000 sources the log thread is a limit too, by the costs above.

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The nodes with which one node exchanges reports. In a cluster of up to 32, those are all that can hold replicas. A larger one has
+ * The nodes with which one node exchanges reports. In a small cluster those are all that can hold replicas. A larger one has
  * {@link ReportGroups}. A member talks only to its group's two aggregators, and an aggregator also to those of its
  * <em>plane</em>, which has one of each group. So two paths with no node in common connect any two members.
  *
@@ -34,12 +34,16 @@ record ReportTopology(
     static final long TICK_MICROS_PER_NEIGHBOR = 500;
 
     /** A direct report has only the node's own state, and costs less. */
-    private static final long DIRECT_TICK_MICROS_PER_NEIGHBOR = 150;
+    private static final long DIRECT_TICK_MICROS_PER_NEIGHBOR = 200;
 
     private static final long MIN_TICK_MICROS = 1_000;
 
-    /** Above this size, a report would wait longer for its tick than it takes through two aggregators. */
-    private static final int MAX_DIRECT_NODE_COUNT = 32;
+    /**
+     * Above this size, direct reports take more packets than the busiest aggregator has. The property raises it, which saves two
+     * hops of lag. It is off because a packet costs 100 µs of CPU time on some networks. Set it to up to 32 on all nodes if
+     * packets are cheap or cores are idle; see journal/decisions/direct-reports.md.
+     */
+    private static final int MAX_DIRECT_NODE_COUNT = Integer.getInteger("livemirror.maxDirectReportNodeCount", 12);
 
     private static final int LEVEL_4_MAX_DIRECT_NODE_COUNT = 6;
 

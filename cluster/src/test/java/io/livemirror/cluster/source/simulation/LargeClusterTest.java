@@ -27,7 +27,7 @@ class LargeClusterTest {
     @Test
     void gatewayLearnsAWatermarkInOneHopWhileAThirdOfTheNodesIsPaused() {
         featureLevel = 5;
-        try (SimulatedCluster cluster = startCluster(24, 1, _ -> 0, _ -> false)) {
+        try (SimulatedCluster cluster = startCluster(12, 1, _ -> 0, _ -> false)) {
             cluster.network.minimumDelayNanos = 1_500_000;
             cluster.network.maximumDelayNanos = 100_000;
             cluster.moveSource(cluster.senders.getFirst().sourceId, List.of(2, 3, 5));
@@ -35,14 +35,14 @@ class LargeClusterTest {
             subscribeAllNodes(cluster);
             cluster.nodes.stream().filter(node -> node.id % 3 == 1).forEach(node -> node.process.pause());
 
-            assertThat(measureReportDelays(cluster, 24).getAverage()).isBetween(1_000.0, 3_000.0);
-            assertThat(cluster.network.controlMessageCounts.values()).allMatch(count -> count < 7_000);
+            assertThat(measureReportDelays(cluster, 12).getAverage()).isBetween(1_000.0, 3_000.0);
+            assertThat(cluster.network.controlMessageCounts.values()).allMatch(count -> count < 4_000);
         }
     }
 
     @Test
     void reportsContinueWhileTheFeatureLevelRises() {
-        try (SimulatedCluster cluster = startCluster(16, 5, _ -> 0, _ -> false)) {
+        try (SimulatedCluster cluster = startCluster(12, 5, _ -> 0, _ -> false)) {
             cluster.raiseFeatureLevel();
 
             assertThat(measureLags(cluster, 1_500).getMax()).isLessThan(LIMIT_MICROS);
