@@ -34,7 +34,8 @@ A scaled-down run on three shared cores: three nodes of `1g`, three sources of 5
 with `max_staleness = '500ms'` and `max_late_sources = 1`. No query was refused, and dead rows (about 45,000), history (under 1 MiB) and objects (13 MB) stayed flat.
 
 The node's own directory still grew by 80 MB a minute. The silent source's last heartbeats kept every later log segment, until those were a sixteenth of the budget.
-They are now truncated once the others have filled one segment.
+They are now truncated once the others have filled one segment. In a second run with 10 minutes of silence, that directory had 129 MB after 2 minutes and 132 MB at the end.
+None of its 5,900 queries was refused. The p99 lag was 140 ms in the first 30 s of the silence, when the source was not yet late, and 8 to 16 ms in each later 30 s.
 
 ## What remains
 

@@ -29,6 +29,8 @@ The rule of confirmation counted any member as a witness, which is right for one
 leader, which could then commit over saved entries. One unconfirmed witness is now discounted (`twoOldDisksDoNotLetAnObsoleteLeaderConfirmThem`).
 An election by four restarted members of five would tolerate only one old disk, so it still needs all five or intact logs.
 
+`QuorumSimulationTest` passed seeds 100 to 1,099, a quarter with each of its variants.
+
 ## What remains
 
 - Three nodes have no spare voter. Shrinking to two voters would cover that case, but would stop the source where a paused member and one other could have continued.
