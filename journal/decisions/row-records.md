@@ -30,6 +30,8 @@ Smaller choices:
 - **Narrow rows get no records in the file.** That would double the bytes of the default workload, which mostly fits in memory. Its files are unchanged, byte for byte.
   So row copies remain, for narrow tables that prove cold and for files of earlier releases. They now have the same format and readers, and serve partial updates too.
   They have lost their fixed-size records and their pages in the pool.
+- **Nor do the files of a node that has all its rows in memory.** With records in every wide file, the diverse workload (3 million rows, `4g`) wrote 162 bytes of
+  data files per change instead of 106, for no gain. The files from before a node outgrows its pool get row copies.
 - **Old values are captured in the prefetch**, into a cache in the pool that is keyed by file and row. A list beside the deletion log would need its own limit, spill and
   expiry. With a cache, a miss only repeats the read.
 
@@ -44,6 +46,25 @@ Smaller choices:
 | Pages read per change | | 0.53 by the prefetch, 0.07 by dashboards and 0.06 by scans |
 | Load | 124 s | 130 s |
 | Bytes per row in a file | 300 | 388 |
+
+Narrow rows gain from row copies that serve partial updates. With `--payload-length 0 --rows 20000000 --rate 40000`, the columns alone applied 25,000 changes a second.
+With copies the node lagged for the first 40 s, while it wrote them, and then held the rate at a p99 lag of 27 to 37 ms.
+
+What the layout costs, in nanoseconds of CPU time per row, for 65,536 rows with 14 narrow columns. The file was in the page cache, and each figure is the least of five.
+
+| Wide columns | Layout | Bytes per row | Flush | Rewrite | Load of a wide column | Load of a narrow one |
+| --- | --- | --- | --- | --- | --- | --- |
+| One, random, of 280 bytes | Columns | 336 | 398 | 517 | 117 | 11 |
+| | Records | 438 | 560 | 916 | 232 | 8 |
+| Four, of compressible words | Columns | 345 | 1,908 | 413 | 38 | 7 |
+| | Records | 438 | 3,272 | 1,365 | 151 | 7 |
+
+A rewrite reads the narrow columns twice, and transposes the pages once for each wide column. Copying records whole would remove both.
+
+Uniform one-column updates of `parcel`, beside dashboards, took 1.4 pages each and 10.7 µs in the prefetch. On the shared disk they reached about 60,000 a second, where release 0.6.0 has 140 to 620.
+A backfill was no faster, because each random key still needs its page of the index. 150,000 a second exceed this disk's 142,000 reads.
+
+`verify --workload large --sources 3 --rows 1500000` passed its twelve faults with records in every file.
 
 ## Wrong guesses
 

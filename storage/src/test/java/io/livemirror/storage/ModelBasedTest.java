@@ -79,6 +79,9 @@ class ModelBasedTest {
         for (int index = 0; index < 2; index++) {
             replicas.add(new TestReplica(source, createConfiguration(index), objectStore, clock));
         }
+        if (hasWideText) {
+            replicas.forEach(TestReplica::simulateLargeFiles);
+        }
         replicas.getFirst().claimUploads();
         for (int step = 0; step < STEP_COUNT; step++) {
             runStep(replicas.get(random.nextInt(replicas.size())));

@@ -92,6 +92,7 @@ public final class BufferPool {
     private final Map<Region, RegionState> states = new EnumMap<>(Region.class);
     private final LongAdder loadedBytes = new LongAdder();
     private final AtomicLong refusedBytes = new AtomicLong();
+    private final AtomicLong fileBytes = new AtomicLong();
     private volatile int currentTick;
     /** The score that a block must exceed to become resident in a full pool, as of {@link #admissionTick}. */
     private volatile int admissionScore;
@@ -203,6 +204,16 @@ public final class BufferPool {
         return Math.max(capacitySupplier.getAsLong(), MIN_SEGMENT_COUNT * segmentBytes);
     }
 
+    /** Counts the size of a data file that has been opened, or its negation once that is closed. */
+    public void addFileBytes(long byteCount) {
+        fileBytes.addAndGet(byteCount);
+    }
+
+    /** Returns whether the open data files cannot all be in the pool. */
+    public boolean isSmallerThanFiles() {
+        return fileBytes.get() > getCapacityBytes();
+    }
+
     public long getUsedBytes() {
         return queues.getTotalBytes();
     }
@@ -270,11 +281,6 @@ public final class BufferPool {
         updateTime();
         return !isFull(segmentBytes)
                 || (previousScore != AccessScores.UNKNOWN && isAdmitted(previousScore, NativeMemory.IO_PAGE_BYTES));
-    }
-
-    /** Like {@link #admitsPage}, for a page of which most are used only once. */
-    public boolean admitsReusedPage(int previousScore) {
-        return previousScore != AccessScores.UNKNOWN && admitsPage(previousScore);
     }
 
     private boolean isAdmitted(int score, long byteCount) {

@@ -26,27 +26,10 @@ public final class SparseGather {
     private int count;
 
     public SparseGather(BlockHeader firstHeader, int valueCount) {
-        this(firstHeader, valueCount, new long[valueCount]);
-    }
 
-    private SparseGather(BlockHeader firstHeader, int valueCount, long[] locations) {
         this.firstHeader = firstHeader;
-        this.locations = locations;
+        locations = new long[valueCount];
         values = new long[valueCount];
-    }
-
-    /** Returns an instance for values that the caller reads itself, instead of calling {@link #loadValues}. */
-    public static SparseGather createForLoadedValues(BlockHeader header, int valueCount) {
-        return new SparseGather(header, valueCount, NO_LOCATIONS);
-    }
-
-    public void addLoadedValue(long value) {
-        values[count++] = value;
-    }
-
-    public void addLoadedNull() {
-        nullLocations = nullLocations.length == 0 ? new long[values.length] : nullLocations;
-        nullLocations[count++] = 1;
     }
 
     public static boolean isPacked(BlockHeader header) {

@@ -90,16 +90,18 @@ public final class FileWriteTask extends RowGroupReplacement {
         }
         try {
             FileData.writeFile(
-                    output,
-                    chooseSchema(selections),
-                    symbolsByColumnId,
-                    context.hasFeatureLevel5().get()
-                            && rowCount >= context.configuration().getMinRecordRowCount(),
-                    selections);
+                    output, chooseSchema(selections), symbolsByColumnId, allowsRecords(rowCount), selections);
         } finally {
             context.budget().getSymbolBudget().recordWrite(table.getSymbolsByColumnId());
         }
         return true;
+    }
+
+    /** Records cost a third more bytes, and gain nothing while a node has all its rows in memory. */
+    private boolean allowsRecords(int rowCount) {
+        return context.hasFeatureLevel5().get()
+                && rowCount >= context.configuration().getMinRecordRowCount()
+                && context.budget().getBufferPool().isSmallerThanFiles();
     }
 
     /** States, before {@link #prepare}, that the result of {@link #writeFile} has been uploaded in a pack. */

@@ -62,6 +62,7 @@ public final class FileData extends RowData implements VerifiedCopy {
         rowIds = RowIdMap.openMap(file.openSection(ROW_IDS_SECTION, pool));
         schemaVersion = file.readSection(SCHEMA_VERSION_SECTION).getInt();
         file.limitFooter(FooterBudget.SYSTEM);
+        pool.addFileBytes(file.getByteSize());
     }
 
     public static FileData openObject(SourceObjects objects, ObjectName name, Caching caching) throws IOException {
@@ -283,6 +284,7 @@ public final class FileData extends RowData implements VerifiedCopy {
     @Override
     protected void freeResources() {
         replaceRowCopy(null, List.of());
+        pool.addFileBytes(-file.getByteSize());
         file.releaseBuffers();
         rowIds.releasePages();
         addresses.clearTables();
