@@ -19,7 +19,10 @@ They are now two lists.
 
 Write buffers take their memory from the pool too. While reserved pages fill half of it, they are flushed as at medium pressure.
 
+Its own gain in a cluster was not isolated. With 30 million rows at `1g`, the prefetch read 0.53 pages per change with and without it, because the filters took only
+60 MB of a pool of 140.
+
 ## What stands in the way
 
-A node of `1536m` gives storage about 500 MB. The filters, directories and maps of 150 million rows take 300, and write buffers 100. The rest is less than the hot rows' index
+By estimate, a node of `1536m` gives storage about 500 MB. The filters, directories and maps of 150 million rows take 300, and write buffers 100. The rest is less than the hot rows' index
 entries and blocks. A query's native memory still shrinks the pool, and only the blocks and entries yield to it.

@@ -64,6 +64,7 @@ A rewrite reads the narrow columns twice, and transposes the pages once for each
 Uniform one-column updates of `parcel`, beside dashboards, took 1.4 pages each and 10.7 µs in the prefetch. On the shared disk they reached about 60,000 a second, where release 0.6.0 has 140 to 620.
 A backfill was no faster, because each random key still needs its page of the index. 150,000 a second exceed this disk's 142,000 reads.
 
+`--column-updates uniform --rows 8000000 --rate 40000 --memory 1g` passed for 20 s, at a p99 lag of 32 ms and 1.2 pages per change.
 `verify --workload large --sources 3 --rows 1500000` passed its twelve faults with records in every file.
 
 ## Wrong guesses
