@@ -209,6 +209,11 @@ public record SourceOrigin(
         return !connectorName.equals("postgres");
     }
 
+    /** Only a new snapshot of Debezium has a table's rows again. */
+    public boolean loadsSingleTables() {
+        return !connectorName.equals("kafka");
+    }
+
     /** Topics can omit changes without a trace, so a change that does not match the mirrored rows is the only evidence. */
     public boolean failsOnAnomalies() {
         return connectorName.equals("kafka");

@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param enumValues by the id of an enum column with a value that only some sources have renamed, their definitions; empty below feature
  *     level 4
  * @param retainedColumns by source id
+ * @param refusals by the id of a source that could not prove its table's identity, until a superuser confirms it; empty below feature level 5
  */
 public record TableOrigin(
         List<Group> groups,
@@ -66,16 +67,18 @@ public record TableOrigin(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Set<Integer>> unknownDefaults,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> unexchangedSourceIds,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Set<EnumValues>> enumValues,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, RetainedColumns> retainedColumns) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, RetainedColumns> retainedColumns,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Refusal> refusals) {
     /** The source has not seen the mirrored table yet, so its log does not show that rows are missing. */
     public static final long UNSEEN = Long.MAX_VALUE;
 
     public static final TableOrigin EMPTY = new TableOrigin(
             List.of(), Map.of(), Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), Map.of(), false, List.of(), Map.of(),
             Map.of(), Map.of(), Set.of(), Map.of(), Set.of(), Set.of(), Map.of(), Map.of(), Set.of(), Map.of(),
-            Map.of());
+            Map.of(), Map.of());
 
     public TableOrigin {
+        refusals = Objects.requireNonNullElse(refusals, Map.of());
         replacements = Objects.requireNonNullElse(replacements, Map.of());
         revertMicros = Objects.requireNonNullElse(revertMicros, Map.of());
         validities = Objects.requireNonNullElse(validities, Map.of());
@@ -88,6 +91,14 @@ public record TableOrigin(
         unexchangedSourceIds = Objects.requireNonNullElse(unexchangedSourceIds, Set.of());
         enumValues = Objects.requireNonNullElse(enumValues, Map.of());
         retainedColumns = Objects.requireNonNullElse(retainedColumns, Map.of());
+    }
+
+    /** The queries that fail on a source's table whose identity is unconfirmed, in ascending order. */
+    public enum Refusal {
+        /** Only a superuser can read the table, and not through a view. */
+        ROLES_AND_VIEWS,
+        /** It can have the values of an excluded column. */
+        ALL_QUERIES
     }
 
     /** The sources that have one binding. */
@@ -119,6 +130,7 @@ public record TableOrigin(
         public final Set<Integer> unexchangedSourceIds;
         public final Map<Integer, Set<EnumValues>> enumValues;
         public final Map<Integer, RetainedColumns> retainedColumns;
+        public final Map<Integer, Refusal> refusals;
         public boolean createdStaged;
 
         /** Omits the sources that {@code catalog} does not have. */
@@ -144,7 +156,9 @@ public record TableOrigin(
             unexchangedSourceIds = new HashSet<>(origin.unexchangedSourceIds);
             enumValues = new HashMap<>(origin.enumValues);
             retainedColumns = new HashMap<>(origin.retainedColumns);
+            refusals = new HashMap<>(origin.refusals);
             Set<Integer> sourceIds = catalog.sources().keySet();
+            refusals.keySet().retainAll(sourceIds);
             bindings.keySet().retainAll(sourceIds);
             revertMicros.keySet().retainAll(sourceIds);
             retainedColumns.keySet().retainAll(sourceIds);
@@ -198,7 +212,8 @@ public record TableOrigin(
                     Map.copyOf(unknownDefaults),
                     Set.copyOf(unexchangedSourceIds),
                     Map.copyOf(enumValues),
-                    Map.copyOf(retainedColumns));
+                    Map.copyOf(retainedColumns),
+                    Map.copyOf(refusals));
         }
     }
 

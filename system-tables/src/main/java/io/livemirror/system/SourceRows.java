@@ -1,5 +1,6 @@
 package io.livemirror.system;
 
+import io.livemirror.catalog.BindingRegistry;
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.HiddenColumns;
 import io.livemirror.catalog.OmittedTables;
@@ -205,6 +206,16 @@ final class SourceRows {
                                 : source.origin().excludedTables().stream()
                                         .sorted()
                                         .toList())
+                .setValue(
+                        "unconfirmed_tables",
+                        catalog.tables().values().stream()
+                                .map(TableDefinition::schema)
+                                .filter(table -> catalog.bindings()
+                                        .getOrigin(table.id())
+                                        .refusals()
+                                        .containsKey(source.id()))
+                                .map(BindingRegistry::formatName)
+                                .toList())
                 .setValue("log_node_ids", source.placement().logNodeIds())
                 .setValue("serving_node_ids", source.placement().servingNodeIds())
                 .setValue("load_progress", connector == null ? null : describeLoad(connector, role))

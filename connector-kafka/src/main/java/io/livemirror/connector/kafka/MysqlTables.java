@@ -85,15 +85,8 @@ final class MysqlTables {
      *
      * @param newIds those of the renamed tables
      * @param columnNames see {@link StatementEffect#keptColumnNames}
-     * @param columnChanges those of the tables whose set of column names has changed
      */
-    record Renames(
-            Map<String, String> newIds,
-            Map<String, SequencedMap<String, String>> columnNames,
-            Map<String, ColumnChange> columnChanges) {}
-
-    /** The results of {@link Table#listMirroredColumnNames} before and after a statement. */
-    record ColumnChange(Set<String> previousNames, Set<String> nextNames) {}
+    record Renames(Map<String, String> newIds, Map<String, SequencedMap<String, String>> columnNames) {}
 
     private final DebeziumSettings settings;
 
@@ -236,7 +229,6 @@ final class MysqlTables {
         Map<String, TableTraits> traitsById = new HashMap<>();
         Map<String, String> newIds = new HashMap<>();
         Map<String, SequencedMap<String, String>> columnNames = new HashMap<>();
-        List<Table> affectedTables = new ArrayList<>();
         tablesByDatabase.forEach((databaseName, tablesByName) -> {
             Map<String, DeclaredTable> definitions = new HashMap<>();
             tablesByName.forEach((name, table) -> definitions.put(name, Objects.requireNonNull(table.definition)));
@@ -275,7 +267,6 @@ final class MysqlTables {
             effect.keptColumnNames()
                     .forEach((oldName, names) ->
                             columnNames.put(resolver.apply(oldName).formatId(), names));
-            effect.keptColumnNames().keySet().forEach(name -> affectedTables.add(tablesByName.get(name)));
             applyEffect(effect, resolver, mirroredTables);
             // Debezium reports no definition for a name that a later part of the same RENAME TABLE removes.
             effect.newNames().forEach((oldName, name) -> {
@@ -288,23 +279,7 @@ final class MysqlTables {
         if (hasSkippedComment(sql)) {
             reportedTables.forEach(table -> failExistingTable(table.formatId(), SKIPPED_COMMENT));
         }
-        return new Renames(newIds, columnNames, mapColumnChanges(affectedTables, newIds));
-    }
-
-    /** {@code previousTables} are from before the statement, and the result is by their ids. */
-    private Map<String, ColumnChange> mapColumnChanges(List<Table> previousTables, Map<String, String> newIds) {
-        Map<String, ColumnChange> changes = new HashMap<>();
-        for (Table previous : previousTables) {
-            Table next = findTable(newIds.getOrDefault(previous.formatId(), previous.formatId()));
-            if (next != null
-                    && next.definition != null
-                    && !next.listMirroredColumnNames().equals(previous.listMirroredColumnNames())) {
-                changes.put(
-                        previous.formatId(),
-                        new ColumnChange(previous.listMirroredColumnNames(), next.listMirroredColumnNames()));
-            }
-        }
-        return changes;
+        return new Renames(newIds, columnNames);
     }
 
     /** MySQL logs a version comment that it has not executed as a plain one. ALGORITHM and LOCK do not affect a definition. */

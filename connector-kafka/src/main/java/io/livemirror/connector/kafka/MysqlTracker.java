@@ -294,13 +294,6 @@ final class MysqlTracker implements StreamTracker {
     }
 
     @Override
-    public Map<String, Set<String>> mapUntracedColumnNames() {
-        return tables.listTables().stream()
-                .filter(table -> table.definition() != null)
-                .collect(Collectors.toMap(MysqlTables.Table::formatId, MysqlTables.Table::listMirroredColumnNames));
-    }
-
-    @Override
     public String findIdentity(RecordShape shape) {
         return tables.containsTable(shape.formatId()) ? shape.formatId() : "";
     }

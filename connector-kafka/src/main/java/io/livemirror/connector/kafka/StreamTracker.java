@@ -95,11 +95,6 @@ interface StreamTracker extends AutoCloseable {
     /** Returns the database's present tables by {@link TableSuccession}'s identity. */
     Map<String, TableSuccession.TableName> mapNamesByIdentity();
 
-    /** Returns the columns of each present table by that identity, if a snapshot can hide renames of tables. */
-    default Map<String, Set<String>> mapUntracedColumnNames() {
-        return Map.of();
-    }
-
     /** Returns that identity of the table of {@code shape}, or an empty text. */
     String findIdentity(RecordShape shape);
 

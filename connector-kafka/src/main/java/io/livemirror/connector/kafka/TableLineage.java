@@ -13,14 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What has happened to the names in a MySQL table since a snapshot. It is saved with the table, because a gap in the stream discards the
- * tracker's state. It occupies one key of {@link PublishedTable#versions}, where a new key reloads nothing; NUL separates its fields.
+ * tracker's state. It occupies one key of {@link PublishedTable#versions}, where a new key reloads nothing; NUL separates its fields, of which the third is unused.
  *
  * @param snapshotMillis the start of that snapshot. A session that loads it again also applies the statements again.
  * @param identity {@link TableSuccession}'s identity of the table in that snapshot
- * @param problem why the table's columns in that snapshot can be other columns than their namesakes before it, or an empty text
  * @param columnNames by mirrored name, the present name of each column that still exists, in the present order
  */
-record TableLineage(long snapshotMillis, String identity, String problem, SequencedMap<String, String> columnNames) {
+record TableLineage(long snapshotMillis, String identity, SequencedMap<String, String> columnNames) {
     private static final String KEY_PREFIX = "lineage\0";
 
     static @Nullable TableLineage findLineage(PublishedTable table) {
@@ -37,7 +36,7 @@ record TableLineage(long snapshotMillis, String identity, String problem, Sequen
         TableLineage saved = findLineage(table);
         return saved != null
                 ? saved
-                : new TableLineage(snapshotMillis, table.membership(), "", new LinkedHashMap<>()).withColumnsOf(table);
+                : new TableLineage(snapshotMillis, table.membership(), new LinkedHashMap<>()).withColumnsOf(table);
     }
 
     /** Returns {@code table} with {@code lineage}, or without any if that is null. */
@@ -55,11 +54,7 @@ record TableLineage(long snapshotMillis, String identity, String problem, Sequen
     TableLineage withColumnsOf(PublishedTable table) {
         SequencedMap<String, String> names = new LinkedHashMap<>();
         table.columns().forEach(column -> names.put(column.name(), column.name()));
-        return new TableLineage(snapshotMillis, identity, problem, names);
-    }
-
-    TableLineage withProblem(String next) {
-        return new TableLineage(snapshotMillis, identity, next, columnNames);
+        return new TableLineage(snapshotMillis, identity, names);
     }
 
     /** {@code newNames} has the columns that a statement has kept, in their new order, by former name. */
@@ -73,13 +68,13 @@ record TableLineage(long snapshotMillis, String identity, String problem, Sequen
                 names.put(mirroredName, MysqlTable.truncateName(name));
             }
         });
-        return new TableLineage(snapshotMillis, identity, problem, names);
+        return new TableLineage(snapshotMillis, identity, names);
     }
 
     private String formatKey() {
         return columnNames.entrySet().stream()
                 .map(entry -> "\0" + entry.getKey() + "\0" + entry.getValue())
-                .collect(Collectors.joining("", KEY_PREFIX + snapshotMillis + "\0" + identity + "\0" + problem, ""));
+                .collect(Collectors.joining("", KEY_PREFIX + snapshotMillis + "\0" + identity + "\0", ""));
     }
 
     private static TableLineage parseFields(List<String> fields) {
@@ -87,7 +82,7 @@ record TableLineage(long snapshotMillis, String identity, String problem, Sequen
         for (int index = 3; index < fields.size(); index += 2) {
             names.put(fields.get(index), fields.get(index + 1));
         }
-        return new TableLineage(Long.parseLong(fields.get(0)), fields.get(1), fields.get(2), names);
+        return new TableLineage(Long.parseLong(fields.get(0)), fields.get(1), names);
     }
 
     private static String foldName(String name) {

@@ -2,7 +2,6 @@ package io.livemirror.connector.kafka;
 
 import io.livemirror.catalog.BindingRegistry;
 import io.livemirror.connector.mysql.schema.MysqlTable;
-import io.livemirror.connector.runtime.schema.LostRenames;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import java.util.Collection;
@@ -12,12 +11,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,16 +42,9 @@ final class TableSuccession {
 
     /**
      * Returns the tables of {@code saved} by their present names, without their problems. {@code tracker} learns the ambiguous ones.
-     * {@code dependsOnColumnNames} tests whether a saved table has a view, a column grant or an excluded column, and {@code exposesRows}
-     * whether the readers of its second table would gain data of the first.
      */
     static Map<String, PublishedTable> matchTables(
-            Map<String, PublishedTable> saved,
-            Snapshot snapshot,
-            StreamTracker tracker,
-            Predicate<PublishedTable> dependsOnColumnNames,
-            BiPredicate<PublishedTable, PublishedTable> exposesRows) {
-        long snapshotMillis = snapshot.scan().startMillis();
+            Map<String, PublishedTable> saved, Snapshot snapshot, StreamTracker tracker) {
         Map<String, PublishedTable> previous = new TreeMap<>(saved);
         previous.replaceAll((_, table) -> rewindTable(table, snapshot));
         for (PublishedTable table : List.copyOf(previous.values())) {
@@ -66,57 +55,26 @@ final class TableSuccession {
             }
         }
         Map<String, PublishedTable> tables = followNames(previous, snapshot, tracker);
-        UnfollowedRenames.mapProblems(previous, tables, snapshotMillis, tracker, exposesRows)
-                .forEach((name, problem) -> {
-                    tracker.addProblem(name.schemaName + "." + name.name, problem);
-                    tables.computeIfPresent(
-                            name.formatName(), (_, table) -> copyTable(table, name, table.membership(), problem));
-                });
-        Map<Integer, PublishedTable> savedByOid =
-                saved.values().stream().collect(Collectors.toMap(PublishedTable::oid, table -> table));
-        Set<String> droppedNames = tables.values().stream()
-                .filter(table -> isKnownDropped(Objects.requireNonNull(savedByOid.get(table.oid())), table))
-                .map(PublishedTable::formatName)
-                .collect(Collectors.toSet());
-        TableSubstitution substitution =
-                new TableSubstitution(tables, droppedNames, snapshot.shapes(), tracker, exposesRows);
-        Map<String, RecordShape> shapesByName = new HashMap<>();
-        snapshot.shapes().forEach(shape -> shapesByName.put(shape.formatName(), shape));
-        Map<String, Set<String>> columnsByIdentity = tracker.mapUntracedColumnNames();
-        tables.replaceAll((name, matched) -> {
-            RecordShape shape = shapesByName.get(name);
-            PublishedTable table = replaceEmptyMarker(matched, shape == null);
-            Set<String> declaredNames = columnsByIdentity.get(getIdentity(table));
-            if (declaredNames == null) {
-                return table;
-            }
-            if (shape == null) {
-                table = KnownColumns.replaceNames(table, declaredNames);
-            }
-            PublishedTable old = Objects.requireNonNull(savedByOid.get(table.oid()));
-            TableLineage lineage = TableLineage.findLineage(old);
-            String problem;
-            if (lineage != null && lineage.snapshotMillis() == snapshotMillis) {
-                // An interrupted load has already matched the columns by name.
-                problem = lineage.problem();
-            } else {
-                // A table without rows keeps its saved columns, so only this lets the second snapshot confirm the
-                // match.
-                problem = lineage != null && !lineage.problem().isEmpty() && shape == null
-                        ? ""
-                        : substitution.describeSubstitution(name);
-                if (problem.isEmpty() && shape != null && dependsOnColumnNames.test(old)) {
-                    problem = describeLostRename(old, table, shape);
-                }
-            }
-            if (problem.isEmpty()) {
-                return table;
-            }
-            tracker.addProblem(shape == null ? getIdentity(table) : shape.formatId(), problem);
-            return TableLineage.replaceLineage(
-                    table, TableLineage.getLineage(table, snapshotMillis).withProblem(problem));
-        });
+        Set<String> filledNames =
+                snapshot.shapes().stream().map(RecordShape::formatName).collect(Collectors.toSet());
+        tables.replaceAll((name, table) -> replaceEmptyMarker(table, !filledNames.contains(name)));
         return tables;
+    }
+
+    /**
+     * Returns the OIDs of those {@code tables} of {@code snapshot} whose identity with a table of {@code saved} nothing proves. A
+     * snapshot of MySQL skips statements. In PostgreSQL, a new table can be a saved one if that has lost its OID, as in a dump.
+     */
+    static Set<Integer> listUnprovenOids(
+            Collection<PublishedTable> saved, Collection<PublishedTable> tables, Snapshot snapshot) {
+        Map<Integer, String> identities = new HashMap<>();
+        saved.forEach(table -> identities.put(table.oid(), getIdentity(table)));
+        Set<Integer> oids = tables.stream()
+                .filter(table -> snapshot.history() instanceof MysqlTracker.Position
+                        || !getIdentity(table).equals(identities.get(table.oid())))
+                .map(PublishedTable::oid)
+                .collect(Collectors.toSet());
+        return oids.stream().anyMatch(identities::containsKey) ? oids : Set.of();
     }
 
     /**
@@ -124,11 +82,7 @@ final class TableSuccession {
      * by name, so no name may have passed to another table or column. {@code tables} has all saved tables.
      */
     static boolean canRedefine(
-            PublishedTable old,
-            RecordShape shape,
-            Collection<PublishedTable> tables,
-            StreamTracker tracker,
-            Predicate<PublishedTable> dependsOnColumnNames) {
+            PublishedTable old, RecordShape shape, Collection<PublishedTable> tables, StreamTracker tracker) {
         if (!old.versions().containsKey(EMPTY_MARKER) || old.keyProblem() != null || tracker.addShape(shape) != null) {
             return false;
         }
@@ -139,10 +93,7 @@ final class TableSuccession {
         TableLineage lineage = TableLineage.findLineage(old);
         Map<String, String> names = lineage == null ? mapPostgresNames(old, tracker) : lineage.columnNames();
         return getIdentity(old).equals(identity)
-                && old.columns().stream().allMatch(column -> column.name().equals(names.get(column.name())))
-                && !(shape.isMysql()
-                        && dependsOnColumnNames.test(old)
-                        && !describeLostRename(old, old, shape).isEmpty());
+                && old.columns().stream().allMatch(column -> column.name().equals(names.get(column.name())));
     }
 
     private static PublishedTable replaceEmptyMarker(PublishedTable table, boolean isEmpty) {
@@ -150,14 +101,6 @@ final class TableSuccession {
         versions.compute(EMPTY_MARKER, (_, _) -> isEmpty ? "" : null);
         return TopicTables.createTable(
                 table, table.columns(), table.keyNames(), table.keyProblem(), table.unpublishedNames(), versions);
-    }
-
-    /** {@code table} is {@code old} after the known renames. */
-    private static boolean isKnownDropped(PublishedTable old, PublishedTable table) {
-        return old.membership().equals(DROPPED)
-                || old.membership().startsWith(AMBIGUOUS_PREFIX)
-                || (ReportComparison.REPLACED.equals(old.keyProblem())
-                        && !getIdentity(old).equals(getIdentity(table)));
     }
 
     /** Release 0.5.0 saved MySQL's long names in full. */
@@ -271,10 +214,8 @@ final class TableSuccession {
     }
 
     /** Returns {@code table} with the renames of one statement of MySQL, which follows the snapshot that started at {@code snapshotMillis}. */
-    static PublishedTable recordRenames(PublishedTable saved, MysqlTables.Renames renames, long snapshotMillis) {
-        MysqlTables.ColumnChange change = renames.columnChanges().get(saved.membership());
-        PublishedTable table =
-                change == null ? saved : KnownColumns.applyStatement(saved, change.previousNames(), change.nextNames());
+    static PublishedTable recordRenames(PublishedTable table, MysqlTables.Renames renames, long snapshotMillis) {
+
         SequencedMap<String, String> columnNames = renames.columnNames().get(table.membership());
         String newId = renames.newIds().get(table.membership());
         if (columnNames == null && newId == null) {
@@ -354,26 +295,6 @@ final class TableSuccession {
                 .toList();
         return TopicTables.createTable(
                 old, List.copyOf(columns.values()), keyNames, old.keyProblem(), old.unpublishedNames(), old.versions());
-    }
-
-    /**
-     * The snapshot of MySQL skips the statements that the source has not applied. Returns why they can have given a name of
-     * {@code table} to another column, or an empty text. {@code table} has followed the known renames of {@code old}.
-     */
-    private static String describeLostRename(PublishedTable old, PublishedTable table, RecordShape shape) {
-        List<PublishedColumn> keptColumns = table.columns().stream()
-                .filter(column -> old.findColumn(column.number()) != null)
-                .toList();
-        List<PublishedColumn> columns = shape.columns().values().stream()
-                .map(column -> PublishedColumn.createPlain(0, column.name(), column.type(), null))
-                .toList();
-        String rename = LostRenames.findRenamedColumn(
-                TopicTables.createTable(table, keptColumns, table.keyNames(), null, List.of(), Map.of()),
-                TopicTables.createTable(table, columns, shape.keyNames(), null, List.of(), Map.of()));
-        return rename == null
-                ? ""
-                : "has changed before its snapshot, and its %s; check the grants and views of the table. To match its columns by name, %s"
-                        .formatted(rename, Remedies.NEW_SNAPSHOT);
     }
 
     /** A table that has no key keeps its problem, because a snapshot without its rows does not show that it has one now. */

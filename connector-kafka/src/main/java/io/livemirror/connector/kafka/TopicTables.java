@@ -2,14 +2,13 @@ package io.livemirror.connector.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.livemirror.catalog.TableBinding;
-import io.livemirror.connector.runtime.schema.LostRenames;
-import io.livemirror.connector.runtime.schema.TableExposure;
 import io.livemirror.connector.runtime.schema.TableMapping;
 import io.livemirror.connector.runtime.session.ConnectorContext;
 import io.livemirror.connector.runtime.session.FollowedTable;
 import io.livemirror.connector.runtime.session.FollowedTables;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import io.livemirror.connector.runtime.table.PublishedTable;
+import io.livemirror.connector.runtime.table.PublishedTables;
 import io.livemirror.connector.runtime.table.TableHierarchy;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
@@ -44,6 +43,13 @@ final class TopicTables {
             int[] columnIndexes,
             List<@Nullable Pattern> alteredTexts) {}
 
+    private record Reading(List<PublishedTable> tables, Set<Integer> unprovenOids) implements PublishedTables {
+        @Override
+        public boolean isMatchedAcrossGap(PublishedTable table) {
+            return unprovenOids.contains(table.oid());
+        }
+    }
+
     private final ConnectorContext context;
     private final FollowedTables tables;
     private final StreamTracker tracker;
@@ -66,6 +72,10 @@ final class TopicTables {
     private final Map<String, Set<String>> droppedNames = new HashMap<>();
 
     private volatile Set<String> failedNames;
+
+    /** See {@link TableSuccession#listUnprovenOids}. Only the first reconciliation has them, so that a confirmation stays. */
+    private Set<Integer> unprovenOids = Set.of();
+
     private boolean isLoading;
     private long targetRevision = -1;
     private long reconciledVersion = -1;
@@ -96,8 +106,7 @@ final class TopicTables {
             return;
         }
         // A table without rows has no record in the snapshot that would end its failure.
-        Map<String, PublishedTable> matched = TableSuccession.matchTables(
-                definitions, snapshot, tracker, this::dependsOnColumnNames, this::exposesRows);
+        Map<String, PublishedTable> matched = TableSuccession.matchTables(definitions, snapshot, tracker);
         definitions.clear();
         // An interrupted load can have given the bindings the new names already, so they match only unchanged names.
         matched.forEach((name, table) -> definitions.put(
@@ -109,6 +118,12 @@ final class TopicTables {
             if (!definitions.containsKey(shape.formatName()) && !tracker.isSilent(shape)) {
                 definitions.put(shape.formatName(), deriveDefinition(null, shape, true));
             }
+        }
+        // An interrupted load of this snapshot has already matched its tables.
+        if (((KafkaCheckpoint) tables.getCheckpoint()).runStartMillis()
+                != snapshot.scan().startMillis() - 1) {
+            unprovenOids = TableSuccession.listUnprovenOids(
+                    savedByOid.values().stream().map(TableMapping::source).toList(), definitions.values(), snapshot);
         }
     }
 
@@ -199,36 +214,6 @@ final class TopicTables {
         if (!definitions.equals(previous)) {
             reconcileTables();
         }
-    }
-
-    private boolean dependsOnColumnNames(PublishedTable table) {
-        int tableId = findMirroredId(table);
-        return tableId != 0
-                && LostRenames.dependsOnColumnNames(context.catalogs().getCatalog(), tableId);
-    }
-
-    private boolean exposesRows(PublishedTable hidden, PublishedTable table) {
-        int tableId = findMirroredId(table);
-        return tableId != 0
-                && TableExposure.createExposureTest(context.catalogs().getCatalog(), tableId)
-                        .test(findMirroredId(hidden));
-    }
-
-    /** Returns the mirrored table that the saved table with the OID of {@code table} fills, or 0. */
-    private int findMirroredId(PublishedTable table) {
-        String savedName = definitions.values().stream()
-                .filter(saved -> saved.oid() == table.oid())
-                .map(PublishedTable::formatName)
-                .findFirst()
-                .orElse("");
-        return context.catalogs().getCatalog().bindings().origins().entrySet().stream()
-                .filter(entry -> {
-                    TableBinding binding = entry.getValue().findBinding(context.sourceId());
-                    return binding != null && binding.name().equals(savedName);
-                })
-                .mapToInt(Map.Entry::getKey)
-                .findFirst()
-                .orElse(0);
     }
 
     /** Applies MySQL's TRUNCATE of the table {@code name}, which has committed before {@code micros}. */
@@ -458,13 +443,17 @@ final class TopicTables {
         PublishedTable old = definitions.get(name);
         boolean isFirst = isLoading
                 ? snapshotNames.add(name)
-                : old == null
-                        || (isInsert
-                                && TableSuccession.canRedefine(
-                                        old, shape, definitions.values(), tracker, this::dependsOnColumnNames));
+                : old == null || (isInsert && TableSuccession.canRedefine(old, shape, definitions.values(), tracker));
         PublishedTable definition = deriveDefinition(old, shape, isFirst);
         if (!definition.equals(old)) {
             definitions.put(name, definition);
+            if (isFirst
+                    && !isLoading
+                    && old != null
+                    && !TableSuccession.getIdentity(old).equals(TableSuccession.getIdentity(definition))) {
+                // The last snapshot has lacked the former table of this name.
+                unprovenOids = Set.of(definition.oid());
+            }
             reconcileTables();
             followProblems();
             if (tracker.getPendingMicros(name) != 0) {
@@ -626,8 +615,8 @@ final class TopicTables {
 
     private void reconcileTables() {
         reconciledVersion = context.catalogs().getCatalog().definitionVersion();
-        List<PublishedTable> current = List.copyOf(definitions.values());
-        tables.reconcileAtStreamPosition(() -> current);
+        tables.reconcileAtStreamPosition(new Reading(List.copyOf(definitions.values()), unprovenOids));
+        unprovenOids = Set.of();
     }
 
     private void failUnloadedTables() {

@@ -71,9 +71,8 @@ final class TransactionMerger {
     private final Map<String, List<TopicRecord>> openBegins = new HashMap<>();
 
     /** By name, the problems of the tables that can have exchanged their names before that snapshot. */
-    private final Map<String, String> exchangeProblems;
-
     private final RestartAuditor auditor;
+
     private final DeliveryProof delivery;
 
     private RestartAuditor.Numbering numbering = new RestartAuditor.Numbering(0, 0, 0);
@@ -123,15 +122,7 @@ final class TransactionMerger {
         this.start = start;
         this.snapshot = snapshot;
         topicTables = new TopicTables(context, tables, tracker, settings, start.runStartMillis(), snapshot);
-        exchangeProblems = snapshot == null
-                ? Map.of()
-                : new ExchangeDetector(
-                                context.catalogs().getCatalog(),
-                                tables.getMappings().values(),
-                                new RowSampler(context, cluster, scope),
-                                tracker,
-                                snapshot.scan())
-                        .findProblems(topicTables.getDefinitions().values());
+
         auditor = new RestartAuditor(cluster, scope);
         delivery = new DeliveryProof(cluster.findConnectClient(), settings.getValue("name"));
         offset = tables.log.getPosition().offset();
@@ -483,7 +474,6 @@ final class TransactionMerger {
     private void readSnapshotRows(SnapshotScan scan) throws IOException {
         tables.setCheckpoint(KafkaCheckpoint.createUnloaded(start.generation(), scan.startMillis() - 1));
         topicTables.beginSnapshot();
-        exchangeProblems.forEach(topicTables::failTable);
         tables.commit(offset);
         loadMeter = new ProgressMeter(queues.countRemainingChanges());
         backlog = new BacklogTracker(queues::fetchTransactionEndOffset, System.nanoTime());

@@ -27,8 +27,6 @@ class TableSuccessionTest {
     private Map<String, PublishedTable> tables = Stream.of(createTable(1, "t"), createTable(2, "u"))
             .collect(Collectors.toMap(PublishedTable::formatName, table -> table, (first, _) -> first, TreeMap::new));
     private Map<String, String> problemsByName = Map.of();
-    private boolean hasColumnGrants = true;
-    private boolean hasTableGrants;
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -71,7 +69,6 @@ class TableSuccessionTest {
             boolean isNew = millis == SECOND_MILLIS;
             applyStatement("RENAME TABLE t TO x, u TO t, x TO u", COLUMN_NAMES);
             applyStatement("ALTER TABLE u RENAME COLUMN a TO b, RENAME COLUMN b TO a", COLUMN_NAMES);
-            hasColumnGrants = false;
             matchSnapshot(millis, List.of("t", "u"), COLUMN_NAMES);
             assertThat(List.of(getTable(1).name(), getTable(2).name()))
                     .isEqualTo(isNew ? List.of("u", "t") : List.of("t", "u"));
@@ -79,22 +76,14 @@ class TableSuccessionTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"id b a, true, true", "id c a, true, true", "id a b c, true, false", "id b a, false, false"})
-    void unseenRenameFailsATableWithColumnGrants(String columnNames, boolean hasGrants, boolean fails) {
-        hasColumnGrants = hasGrants;
-        matchSnapshot(SECOND_MILLIS, List.of("t", "u"), columnNames.split(" ", -1));
-        assertThat(problemsByName.keySet()).isEqualTo(fails ? Set.of(getTable(1).formatName()) : Set.of());
-    }
-
-    /** The last two snapshots have the columns that the table has after the first rows of a load. */
     @Test
-    void onlyALaterSnapshotEndsTheFailure() {
-        matchSnapshot(SECOND_MILLIS, List.of("t", "u"), "id", "b", "a");
-        matchSnapshot(SECOND_MILLIS, List.of("t", "u"), COLUMN_NAMES);
-        assertThat(problemsByName.get(getTable(1).formatName())).contains("can have been renamed from");
-        matchSnapshot(SECOND_MILLIS + 1, List.of("t", "u"), COLUMN_NAMES);
-        assertThat(problemsByName).isEmpty();
+    void snapshotOfMysqlProvesNoTable() {
+        List<PublishedTable> saved = List.copyOf(tables.values());
+        Snapshot snapshot = matchSnapshot(SECOND_MILLIS, List.of("t", "u"), COLUMN_NAMES);
+        assertThat(TableSuccession.listUnprovenOids(saved, tables.values(), snapshot))
+                .containsOnly(1, 2);
+        assertThat(TableSuccession.listUnprovenOids(List.of(), tables.values(), snapshot))
+                .isEmpty();
     }
 
     @Test
@@ -103,21 +92,6 @@ class TableSuccessionTest {
         assertThat(getTable(1).keyProblem()).contains("can have been renamed");
         assertThat(problemsByName)
                 .containsOnlyKeys(MysqlTablesTest.createShape("v", "id").formatName());
-    }
-
-    /** The snapshot lacks u, or has a new table with the columns of t, or differs only by a new column of t. */
-    @ParameterizedTest
-    @CsvSource({
-        "t, id a b, true",
-        "t, id a b c, true",
-        "t v u, id a b, true",
-        "t u, id a b, false",
-        "t u, id a b c, false"
-    })
-    void unseenRenameToAGrantedNameFailsThatTable(String names, String columnNames, boolean fails) {
-        hasTableGrants = true;
-        matchSnapshot(SECOND_MILLIS, List.of(names.split(" ", -1)), columnNames.split(" ", -1));
-        assertThat(problemsByName.containsKey(getTable(1).formatName())).isEqualTo(fails);
     }
 
     /** Both tables have {@code columnNames} before the statement. */
@@ -134,7 +108,7 @@ class TableSuccessionTest {
     }
 
     /** The first of {@code names} has {@code columnNames}. */
-    private void matchSnapshot(long millis, List<String> names, String... columnNames) {
+    private Snapshot matchSnapshot(long millis, List<String> names, String... columnNames) {
         MysqlTracker.Position position = new MysqlTracker.Position(
                 "",
                 0,
@@ -159,10 +133,10 @@ class TableSuccessionTest {
                 KafkaCluster.parse("kafka://localhost/shop"),
                 DebeziumSettings.UNVERIFIED,
                 new TopicPosition(snapshot, Map.of()))) {
-            tables = TableSuccession.matchTables(
-                    tables, snapshot, tracker, _ -> hasColumnGrants, (_, _) -> hasTableGrants);
+            tables = TableSuccession.matchTables(tables, snapshot, tracker);
             problemsByName = tracker.getProblemsByName();
         }
+        return snapshot;
     }
 
     private PublishedTable getTable(int oid) {

@@ -146,6 +146,8 @@ public final class DefinitionCompiler {
             case ResumeSource resume -> sources.compileResume(resume);
             case FinishSource finish -> sources.compileFinish(finish, catalog);
             case SetSourceConnection change -> sources.compileConnectionChange(change, catalog);
+            case DefinitionStatement.ConfirmSourceTables confirm ->
+                SourceStatements.compileConfirm(confirm, searchPath);
             case ReloadSourceTable reload -> sources.compileReload(reload, searchPath);
             case CreateRole create -> RoleStatements.compileCreate(create, role);
             case DefinitionStatement.CreateResourceGroup create -> ResourceGroupStatements.compileCreate(create);

@@ -21,8 +21,10 @@ import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.TableSchema;
 import io.livemirror.definition.relation.SearchPath;
+import io.livemirror.definition.security.UnconfirmedTables;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.sql.ast.DefinitionStatement.ActivateSource;
+import io.livemirror.sql.ast.DefinitionStatement.ConfirmSourceTables;
 import io.livemirror.sql.ast.DefinitionStatement.CreateSource;
 import io.livemirror.sql.ast.DefinitionStatement.FinishSource;
 import io.livemirror.sql.ast.DefinitionStatement.ReloadSource;
@@ -30,6 +32,7 @@ import io.livemirror.sql.ast.DefinitionStatement.ReloadSourceTable;
 import io.livemirror.sql.ast.DefinitionStatement.ResumeSource;
 import io.livemirror.sql.ast.DefinitionStatement.SetSourceConnection;
 import io.livemirror.sql.ast.DefinitionStatement.SourceDatabase;
+import io.livemirror.sql.ast.QualifiedName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -192,8 +195,11 @@ public final class SourceStatements {
         return new CatalogChange(
                 "ALTER SOURCE",
                 (editor, _) -> {
-                    editor.putSource(CatalogObjects.getSource(editor.getCatalog(), activate.name())
-                            .withStaged(false));
+                    SourceDefinition current = CatalogObjects.getSource(editor.getCatalog(), activate.name());
+                    if (current.staged()) {
+                        UnconfirmedTables.requireConfirmedTables(editor.getCatalog(), current);
+                    }
+                    editor.putSource(current.withStaged(false));
                     StagedGrants.resolveGrants(editor);
                 },
                 (_, _, _) -> Set.of(),
@@ -258,20 +264,58 @@ public final class SourceStatements {
         });
     }
 
+    static CatalogChange compileConfirm(ConfirmSourceTables confirm, SearchPath searchPath) {
+        return new CatalogChange("ALTER SOURCE", (editor, notices) -> {
+            Catalog catalog = editor.getCatalog();
+            SourceDefinition source = CatalogObjects.getSource(catalog, confirm.name());
+            QualifiedName tableName = confirm.tableName();
+            int confirmedCount = 0;
+            for (TableDefinition table : tableName == null
+                    ? catalog.tables().values()
+                    : List.of(CatalogObjects.getTable(catalog, searchPath, tableName))) {
+                confirmedCount += confirmTable(editor, source, table, notices) ? 1 : 0;
+            }
+            if (confirmedCount == 0) {
+                notices.accept("source \"" + source.name() + "\" has no such table that awaits a confirmation");
+            }
+        });
+    }
+
+    /** Removes the table's {@link TableOrigin.Refusal}, or returns false if it has none. */
+    private static boolean confirmTable(
+            CatalogEditor editor, SourceDefinition source, TableDefinition table, Consumer<String> notices) {
+        int tableId = table.schema().id();
+        if (!editor.getBindings().getOrigin(tableId).refusals().containsKey(source.id())) {
+            return false;
+        }
+        TableOrigin.Builder origin =
+                new TableOrigin.Builder(editor.getBindings().getOrigin(tableId), editor.getCatalog());
+        origin.refusals.remove(source.id());
+        editor.putOrigin(tableId, origin.build());
+        notices.accept("the grants, policies and views of table %s now apply to the table of source \"%s\""
+                .formatted(table.schema().formatName(), source.name()));
+        return true;
+    }
+
     CatalogChange compileReload(ReloadSourceTable reload, SearchPath searchPath) {
         return new CatalogChange("ALTER SOURCE", (editor, notices) -> {
             Catalog catalog = editor.getCatalog();
-            int tableId = CatalogObjects.getTable(catalog, searchPath, reload.tableName())
-                    .schema()
-                    .id();
+            TableDefinition table = CatalogObjects.getTable(catalog, searchPath, reload.tableName());
+            int tableId = table.schema().id();
             SourceDefinition source = CatalogObjects.getSource(catalog, reload.name());
             if (reload.isConcurrent()) {
                 requestConcurrentReload(editor, getFollowedSource(catalog, reload.name()), tableId);
                 notices.accept("the reload runs in the background until system.sources.load_progress is NULL");
                 return;
             }
+            // The snapshot that such a reload needs would leave the table unconfirmed again.
+            if (confirmTable(editor, source, table, notices)
+                    && (source.finished()
+                            || (source.origin() != null && !source.origin().loadsSingleTables()))) {
+                return;
+            }
             TableOrigin.Builder origin =
-                    new TableOrigin.Builder(catalog.bindings().getOrigin(tableId), catalog);
+                    new TableOrigin.Builder(editor.getBindings().getOrigin(tableId), catalog);
             boolean wasAwaited = origin.awaitedSourceIds.remove(source.id());
             List<Integer> unknownIds = source.finished()
                     ? catalog.bindings().getOrigin(tableId).listUnknownColumnIds(source.id())

@@ -150,6 +150,12 @@ public final class StatementTargets {
             case ReloadSource reload -> addSource(reload.name());
             case SetSourceOptions change -> addSource(change.name());
             case ResumeSource resume -> addSource(resume.name());
+            case DefinitionStatement.ConfirmSourceTables confirm -> {
+                addSource(confirm.name());
+                if (confirm.tableName() != null) {
+                    addRelation(confirm.tableName(), List.of());
+                }
+            }
             case FinishSource finish -> addSource(finish.name());
             case SetSourceConnection change -> addSource(change.name());
             case ReloadSourceTable reload -> {

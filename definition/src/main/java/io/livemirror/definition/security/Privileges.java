@@ -112,6 +112,10 @@ public final class Privileges {
                                 "relation " + requirement.read.relation().name())
                         : denial;
             }
+            UnconfirmedTables.checkRead(reader, requirement.read, relationId, privileges.readSourceIds, rights);
+            // An earlier snapshot can have the rows of a table that the source has replaced again since.
+            UnconfirmedTables.checkRead(
+                    reader, requirement.read, requirement.relationId, privileges.readSourceIds, planned);
         }
         if (reader.administrator()) {
             return privileges;

@@ -149,7 +149,7 @@ class ReturningTableTest extends MirrorTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void onlyATableThatIsNewerThanTheSourceIsARebuild(boolean isNewer) throws Exception {
+    void unpublishedTableOfAnyAgeGetsTheGrantsOnlyOnceItIsConfirmed(boolean isNewer) throws Exception {
         String creation = "CREATE TABLE raw_wage " + COLUMNS;
         mirrorWage(isNewer ? CREATE_WAGE : CREATE_WAGE + "; " + creation);
         if (isNewer) {
@@ -159,7 +159,15 @@ class ReturningTableTest extends MirrorTestBase {
                 "DROP TABLE wage; ALTER TABLE raw_wage RENAME TO wage; INSERT INTO wage VALUES (2); ALTER PUBLICATION mirror ADD TABLE wage");
         assertEqualAfterLoad(shard, "SELECT id FROM wage");
 
-        assertThat(listReaders("wage")).isEqualTo(isNewer ? List.of("clerk") : List.of());
+        String query = "SET ROLE clerk; SET snapshot_sources = '%s'; SELECT id FROM wage".formatted(shard.name());
+        String confirmation = "ALTER SOURCE %s CONFIRM TABLE wage".formatted(shard.name());
+        assertThatThrownBy(() -> cluster.execute(query)).hasMessageContaining(confirmation);
+        assertThatThrownBy(() -> cluster.execute("SET ROLE clerk; " + confirmation)).hasMessageContaining("only a superuser");
+        assertThat(cluster.queryRows("SELECT unnest(unconfirmed_tables) FROM system.sources")).containsExactly("\"public\".\"wage\"");
+
+        cluster.execute(confirmation);
+        cluster.execute(query);
+        assertThat(listReaders("wage")).containsExactly("clerk");
     }
 
     private void mirrorWage(String creation) throws Exception {

@@ -248,12 +248,17 @@ class ShardedViewTest extends TwoShardTestBase {
     }
 
     @Test
-    void copyThatWasNeverMirroredKeepsTheGrantsOfTheTableThatItReplaces() throws Exception {
+    void copyThatWasNeverMirroredGetsTheGrantsOnceEachShardIsConfirmed() throws Exception {
         String role = createPriceReader("granted");
         executeOnShards("CREATE TABLE rebuilt AS TABLE item");
         waitForLoads();
         executeOnShards("DROP TABLE item; ALTER TABLE rebuilt RENAME TO item; ALTER TABLE item ADD PRIMARY KEY (id)");
         waitForLoads();
+        for (Shard source : shards) {
+            assertThatThrownBy(() -> queryAs(role, "price")).hasMessageContainingAll("permission denied", "CONFIRM TABLE item");
+            assertThatThrownBy(() -> queryShards("TABLE report")).hasMessageContaining("CONFIRM TABLE item");
+            cluster.execute("ALTER SOURCE %s CONFIRM TABLE item".formatted(source.name()));
+        }
         assertThat(queryAs(role, "price")).containsExactly("100", "100");
     }
 

@@ -183,10 +183,11 @@ class MysqlServerTest extends SourceTestBase {
                 RENAME TABLE report TO swapped, draft TO report, swapped TO draft; ALTER TABLE item ADD note text;
                 ALTER TABLE customer DROP phone; ALTER TABLE customer RENAME COLUMN private_phone TO phone""");
         cluster.execute("ALTER SOURCE " + shard.name() + " RELOAD");
-        queryAfterLoad("SELECT 1 FROM item, draft");
+        queryAfterLoad("SELECT 1 FROM item, report, draft, customer");
 
-        for (String name : List.of("report", "customer")) {
-            assertThatThrownBy(() -> queryMirror("TABLE " + name)).hasMessageContaining("can have been renamed from");
+        for (String name : List.of("report", "customer", "item")) {
+            assertThatThrownBy(() -> cluster.execute("SET ROLE analyst; SELECT 1 FROM " + name))
+                    .hasMessageContaining("CONFIRM TABLE " + name);
             cluster.execute("ALTER SOURCE %s RELOAD TABLE %s".formatted(shard.name(), name));
             assertEqualAfterLoad(shard, "SELECT * FROM " + name);
         }
@@ -199,7 +200,6 @@ class MysqlServerTest extends SourceTestBase {
         List<String> exchangedNames = List.of("granted", "viewed", "excluded", "filtered", "open");
         shard.execute("CREATE TABLE unchanged (id int PRIMARY KEY, phone text, private_phone text)");
         for (String name : exchangedNames) {
-            // Different definitions rule out an exchange of the tables.
             shard.execute(
                     "CREATE TABLE %1$s (%1$s_id int PRIMARY KEY, phone text, private_phone text)".formatted(name));
         }
@@ -210,8 +210,7 @@ class MysqlServerTest extends SourceTestBase {
                 CREATE VIEW phones AS SELECT phone FROM viewed; CREATE VIEW open_phones AS SELECT phone FROM open;
                 GRANT SELECT ON phones, open_phones TO caller; ALTER TABLE excluded DROP private_phone;
                 ALTER TABLE filtered ENABLE ROW LEVEL SECURITY; CREATE POLICY listed ON filtered USING (phone <> '')""");
-        // CREATE_TIME has whole seconds.
-        shard.queryRows("SELECT sleep(1)");
+        
         executeAndPurge(
                 shard,
                 exchangedNames.stream()
@@ -220,13 +219,12 @@ class MysqlServerTest extends SourceTestBase {
                                         ::formatted)
                         .collect(Collectors.joining(";")));
         cluster.execute("ALTER SOURCE " + shard.name() + " RELOAD");
-        queryAfterLoad("SELECT 1 FROM unchanged, open");
-
-        for (String name : exchangedNames.subList(0, 4)) {
-            assertThatThrownBy(() -> queryMirror("TABLE " + name)).hasMessageContaining("can have been renamed from");
-            cluster.execute("ALTER SOURCE %s RELOAD TABLE %s".formatted(shard.name(), name));
-            queryAfterLoad("SELECT 1 FROM " + name);
+        // Each table has a column with the name of the excluded one.
+        for (String name : exchangedNames) {
+            waitUntil(() -> assertThatThrownBy(() -> queryMirror("TABLE " + name)).hasMessageContaining("CONFIRM TABLE " + name));
         }
+        cluster.execute("ALTER SOURCE %s CONFIRM ALL TABLES".formatted(shard.name()));
+        queryAfterLoad("SELECT 1 FROM unchanged, granted, phones, excluded, filtered, open");
     }
 
     private static void executeAndPurge(MysqlShard shard, String script) throws Exception {

@@ -147,6 +147,9 @@ public sealed interface DefinitionStatement extends Statement {
 
     record ReloadSource(String name) implements DefinitionStatement {}
 
+    /** A null {@code tableName} stands for all tables. */
+    record ConfirmSourceTables(String name, @Nullable QualifiedName tableName) implements DefinitionStatement {}
+
     record ResumeSource(String name) implements DefinitionStatement {}
 
     record SetSourceOptions(String name, Map<String, String> options) implements DefinitionStatement {}

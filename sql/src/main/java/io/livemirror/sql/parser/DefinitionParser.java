@@ -289,6 +289,11 @@ final class DefinitionParser {
             return new SetSourceConnection(name, tokens.readString(), tokens.accept("reload"));
         } else if (tokens.accept("resume")) {
             return new ResumeSource(name);
+        } else if (tokens.accept("confirm", "all", "tables")) {
+            return new DefinitionStatement.ConfirmSourceTables(name, null);
+        } else if (tokens.accept("confirm")) {
+            tokens.expect("table");
+            return new DefinitionStatement.ConfirmSourceTables(name, tokens.readQualifiedName());
         } else if (tokens.accept("set")) {
             return new SetSourceOptions(name, parseOptions());
         }

@@ -1,5 +1,6 @@
 package io.livemirror.connector.mysql.schema;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.connector.runtime.table.ColumnDefault;
 import io.livemirror.connector.runtime.table.PublishedColumn;
@@ -25,15 +26,14 @@ import org.jspecify.annotations.Nullable;
  * @param pendingNames the names whose definition only a reading of the server can tell. A known table keeps its last one meanwhile.
  * @param workTableNames the existing tables that {@link #isWorkTable} accepts; stored only at feature level 4
  * @param maxUnmatchedNumbers by table id, the number of the last column that a reading added to the known ones; empty below level 4
- * @param creationTimes by table name, the server's CREATE_TIME, which each rebuild changes, at or before the position; stored only at level 4
  */
+@JsonIgnoreProperties("creationTimes") // Release 0.6.0 has stored it.
 public record DatabaseSchema(
         Map<String, MysqlTable> tablesByName,
         Set<String> pendingNames,
         int nextTableId,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> workTableNames,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Integer> maxUnmatchedNumbers,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> creationTimes)
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Integer> maxUnmatchedNumbers)
         implements PublishedTables {
     public static final DatabaseSchema EMPTY = new DatabaseSchema(Map.of(), Set.of(), PublishedTable.FIRST_USER_OID);
     private static final Pattern WORK_TABLE_NAME = Pattern.compile("_.+_(gho|ghc|ghk|del|new|old)");
@@ -41,11 +41,10 @@ public record DatabaseSchema(
     public DatabaseSchema {
         workTableNames = Objects.requireNonNullElse(workTableNames, Set.of());
         maxUnmatchedNumbers = Objects.requireNonNullElse(maxUnmatchedNumbers, Map.of());
-        creationTimes = Objects.requireNonNullElse(creationTimes, Map.of());
     }
 
     public DatabaseSchema(Map<String, MysqlTable> tablesByName, Set<String> pendingNames, int nextTableId) {
-        this(tablesByName, pendingNames, nextTableId, Set.of(), Map.of(), Map.of());
+        this(tablesByName, pendingNames, nextTableId, Set.of(), Map.of());
     }
 
     /** Returns the names of the tables whose rows the mirror lacks because it has no current definition. */
@@ -91,25 +90,6 @@ public record DatabaseSchema(
     }
 
     @Override
-    public boolean identifiesTablesByLog() {
-        return true;
-    }
-
-    /** After a lost log, the first schema has only the creation times that have not changed. */
-    @Override
-    public boolean mayHaveReorderedColumns(PublishedTable table) {
-        return !creationTimes.containsKey(
-                Objects.requireNonNull(findTable(table)).name());
-    }
-
-    public DatabaseSchema withCreationTimes(Map<String, String> times) {
-        Map<String, String> knownTimes = new TreeMap<>(times);
-        knownTimes.keySet().retainAll(tablesByName.keySet());
-        return new DatabaseSchema(
-                tablesByName, pendingNames, nextTableId, workTableNames, maxUnmatchedNumbers, knownTimes);
-    }
-
-    @Override
     public boolean wasConvertedInUtc(PublishedTable table, PublishedColumn column) {
         return Objects.requireNonNull(findTable(table))
                 .getPublishedColumn(column)
@@ -133,8 +113,7 @@ public record DatabaseSchema(
                 adopted.put(table.name(), table);
             }
         }
-        return new DatabaseSchema(
-                adopted, pendingNames, nextTableId, workTableNames, maxUnmatchedNumbers, creationTimes);
+        return new DatabaseSchema(adopted, pendingNames, nextTableId, workTableNames, maxUnmatchedNumbers);
     }
 
     /** Returns the schema in which each name that {@code isCurrent} accepts has the definition of {@code reading}, or none. */
@@ -170,8 +149,7 @@ public record DatabaseSchema(
                                 workTableNames.stream().filter(isCurrent.negate()),
                                 reading.keySet().stream().filter(isCurrent.and(DatabaseSchema::isWorkTable)))
                         .collect(Collectors.toSet()),
-                computeMaxUnmatchedNumbers(adopted),
-                creationTimes);
+                computeMaxUnmatchedNumbers(adopted));
     }
 
     private Map<Integer, Integer> computeMaxUnmatchedNumbers(Map<String, MysqlTable> adopted) {
@@ -197,15 +175,14 @@ public record DatabaseSchema(
                 pending.add(name);
             }
         }
-        return new DatabaseSchema(reloaded, pending, nextTableId, workTableNames, maxUnmatchedNumbers, creationTimes);
+        return new DatabaseSchema(reloaded, pending, nextTableId, workTableNames, maxUnmatchedNumbers);
     }
 
     /** Returns the schema after an event that can have changed the rows of any table. */
     public DatabaseSchema withReloads() {
         Map<String, MysqlTable> reloaded = new TreeMap<>(tablesByName);
         reloaded.replaceAll((_, table) -> table.withReload());
-        return new DatabaseSchema(
-                reloaded, pendingNames, nextTableId, workTableNames, maxUnmatchedNumbers, creationTimes);
+        return new DatabaseSchema(reloaded, pendingNames, nextTableId, workTableNames, maxUnmatchedNumbers);
     }
 
     /** Returns whether a column of {@code old} has a name in {@code table} that {@code old} lacks. */

@@ -33,6 +33,7 @@ public final class DdlInterpreter {
     private final Set<String> workTableNames;
     private final Set<String> affectedNames = new TreeSet<>();
     private @Nullable MysqlTable truncatedTable;
+    private int nextTableId;
 
     private DdlInterpreter(
             DatabaseSchema schema, String databaseName, UnaryOperator<String> nameFolding, LoggedStatement statement) {
@@ -43,6 +44,7 @@ public final class DdlInterpreter {
         tables = new TreeMap<>(schema.tablesByName());
         pendingNames = new TreeSet<>(schema.pendingNames());
         workTableNames = new TreeSet<>(schema.workTableNames());
+        nextTableId = schema.nextTableId();
     }
 
     /** {@code nameFolding} converts the name of a table or a database to the one that the server stores. */
@@ -60,11 +62,9 @@ public final class DdlInterpreter {
         return new Result(
                 new DatabaseSchema(
                         interpreter.tables,
-                        interpreter.pendingNames,
-                        schema.nextTableId(),
+                        interpreter.pendingNames, interpreter.nextTableId,
                         interpreter.workTableNames,
-                        schema.maxUnmatchedNumbers(),
-                        schema.creationTimes()),
+                        schema.maxUnmatchedNumbers()),
                 interpreter.affectedNames,
                 interpreter.truncatedTable);
     }
@@ -172,7 +172,7 @@ public final class DdlInterpreter {
         removeWorkTables();
     }
 
-    /** A table that an unfollowed one replaces keeps its id, so that only its rows and its definition are read again. */
+    /** An unfollowed table that replaces one has that one's definition until its reading. It has its own id, so no right follows. */
     private void renameTables() {
         Map<String, MysqlTable> previous = Map.copyOf(tables);
         for (SqlTokens pair : tokens.splitAtCommas()) {
@@ -184,7 +184,7 @@ public final class DdlInterpreter {
         for (String name : pendingNames) {
             MysqlTable replaced = previous.get(name);
             if (replaced != null && tables.values().stream().noneMatch(table -> table.id() == replaced.id())) {
-                tables.putIfAbsent(name, replaced.withReload());
+                tables.computeIfAbsent(name, _ -> replaced.withId(nextTableId++));
             }
         }
     }

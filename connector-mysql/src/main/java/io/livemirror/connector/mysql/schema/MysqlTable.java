@@ -131,6 +131,10 @@ public record MysqlTable(
                 descendingKeyIndexes);
     }
 
+    MysqlTable withId(int newId) {
+        return new MysqlTable(newId, name, columns, keyNames, problem, maxColumnNumber, reloadCount, characterSetName, descendingKeyIndexes);
+    }
+
     MysqlTable withReload() {
         return new MysqlTable(
                 id,

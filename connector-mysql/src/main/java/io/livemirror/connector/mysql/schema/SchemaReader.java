@@ -32,16 +32,6 @@ public final class SchemaReader {
         return new SchemaReader(connection, databaseName, tableName).readDefinitions();
     }
 
-    /** Returns each table's CREATE_TIME by name. */
-    public static Map<String, String> readCreationTimes(MysqlConnection connection, String databaseName)
-            throws SQLException {
-        Map<String, String> times = new TreeMap<>();
-        new SchemaReader(connection, databaseName, null)
-                .queryByTable("create_time", "tables", "table_schema", "AND create_time IS NOT NULL")
-                .forEach((name, rows) -> times.put(name, rows.getFirst().getLast()));
-        return times;
-    }
-
     private Map<String, MysqlTable> readDefinitions() throws SQLException {
         Map<String, List<List<String>>> engines =
                 queryByTable("table_collation, engine", "tables", "table_schema", "AND table_type = 'BASE TABLE'");

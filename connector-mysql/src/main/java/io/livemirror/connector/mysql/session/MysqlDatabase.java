@@ -122,17 +122,6 @@ public final class MysqlDatabase implements SourceDatabase {
                         SchemaReader.readTables(
                                 context.control(), context.server().getDatabaseName(), null),
                         _ -> true);
-        if (replayed == null) {
-            Map<String, String> times = SchemaReader.readCreationTimes(
-                    context.control(), context.server().getDatabaseName());
-            if (saved.stateId() != 0) {
-                Map<String, String> savedTimes = savedState == null
-                        ? Map.of()
-                        : getCheckpoint(savedState).schema().creationTimes();
-                times.entrySet().retainAll(savedTimes.entrySet());
-            }
-            schema = schema.withCreationTimes(times);
-        }
         StreamPosition position = new StreamPosition(run, run.firstOffset());
         LastTransaction last = HistoryChecker.readLastTransaction(context, position, null);
         Map<String, TableMapping> mappings = new SourceReload(source, context.scope(), log)

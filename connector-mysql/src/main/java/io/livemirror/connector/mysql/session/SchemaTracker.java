@@ -154,9 +154,6 @@ final class SchemaTracker {
         start.waitUntilVisible(connection, scope);
         Map<String, MysqlTable> reading =
                 SchemaReader.readTables(connection, context.server().getDatabaseName(), tableName);
-        Map<String, String> creationTimes = tableName == null
-                ? SchemaReader.readCreationTimes(connection, context.server().getDatabaseName())
-                : null;
         // Without its privilege, the user would take the tables for dropped.
         ServerRequirements.requireReadAccess(context.server(), connection);
         fences.waitForStream(scope);
@@ -165,7 +162,7 @@ final class SchemaTracker {
                     reading,
                     name -> (tableName == null || tableName.equals(name))
                             && ddlOffsets.getOrDefault(name, 0L) <= start.offset());
-            commitSchema(position, creationTimes == null ? adopted : adopted.withCreationTimes(creationTimes));
+            commitSchema(position, adopted);
         });
     }
 

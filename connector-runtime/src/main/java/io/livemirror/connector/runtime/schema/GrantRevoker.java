@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -86,22 +85,8 @@ final class GrantRevoker {
         restrictRelations(editor, editor.getCatalog(), 0, tableId, 0, viewIds, _ -> true);
     }
 
-    /** Returns a test of whether a reader of {@code toId} or of its views would gain rows that moved there from a mirrored table, or from 0. */
-    static IntPredicate createExposureTest(Catalog catalog, int toId) {
-        Set<Integer> exposingIds = addDependentViews(catalog, Set.of(toId));
-        List<Set<Integer>> readableIds = catalog.roles().values().stream()
-                .filter(role -> role.grants().stream().anyMatch(grant -> exposingIds.contains(grant.objectId())))
-                .map(role -> role.grants().stream()
-                        .filter(grant -> grant.columnIds().isEmpty())
-                        .map(Grant::objectId)
-                        .collect(Collectors.toSet()))
-                .toList();
-        return fromId -> readableIds.stream()
-                .anyMatch(ids -> !ids.contains(fromId)
-                        || catalog.getAccess().getRowSecurity(fromId).isEnabled());
-    }
-
-    private static Set<Integer> addDependentViews(Catalog catalog, Set<Integer> relationIds) {
+    /** Returns a mutable set of {@code relationIds} and the views that read them. A policy is a view too. */
+    static Set<Integer> addDependentViews(Catalog catalog, Set<Integer> relationIds) {
         Set<Integer> ids = new HashSet<>(relationIds);
         for (int count = 0; count != ids.size(); ) {
             count = ids.size();

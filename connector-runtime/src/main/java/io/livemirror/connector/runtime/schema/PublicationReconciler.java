@@ -129,7 +129,7 @@ public final class PublicationReconciler {
         PushedBindings.recordBindings(input, editor);
         removeStagedNamesakes(input, editor);
         RemovedTables removedTables = new RemovedTables(input, editor.getCatalog());
-        UnmirroredTables.extendExclusions(input, editor, removedTables);
+        ExcludedSuccessors.extendExclusions(input, editor, removedTables);
         return new PublicationReconciler(input, editor, removedTables).reconcile();
     }
 
@@ -226,7 +226,7 @@ public final class PublicationReconciler {
         });
         releaseOtherTables();
         ExchangedTables.followExchanges(input, editor, results);
-        UnmirroredTables.restrictReplacements(input, base, editor, results, removedTables);
+        new UnprovenTables(input, base, removedTables).refuseUnprovenTables(editor, results.values());
         recordReplacements();
         removedTables.updateHistory(editor, results.values());
         LabelLineage.updateWritableTables(input, base, editor);

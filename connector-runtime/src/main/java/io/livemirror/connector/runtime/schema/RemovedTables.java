@@ -52,11 +52,6 @@ final class RemovedTables {
         }
     }
 
-    /** Returns whether {@code table} existed when the source first read its database. */
-    boolean isInitialTable(PublishedTable table) {
-        return history != null && Integer.compareUnsigned(table.oid(), history.maxInitialOid()) <= 0;
-    }
-
     /** Returns the name under which {@code table} or its parent was left out of the mirror before it left the publication, or null. */
     @Nullable
     String findOmittedName(PublishedTable table) {

@@ -121,7 +121,7 @@ final class TableReconciler {
         putBinding(columnIds, Map.of(), null);
         activeBindings = mirrored.listActiveBindings();
         String problem = table.keyProblem() != null ? "it " + table.keyProblem() : followKey(columnIds);
-        String renameProblem = new LostRenames(input, mirrored.catalog, tableId, table).findProblem(previous);
+        String renameProblem = UnprovenTables.findLevel4Problem(previous, reloadCount);
         problem = renameProblem == null ? problem : renameProblem;
         boolean isReloaded = previous != null && previous.reloadCount() != reloadCount;
         String exclusionProblem = MemberExclusions.findProblem(

@@ -31,8 +31,11 @@ public final class UnprovenColumns {
     private static final String NEW = "is missing on another source, which can have it under another name" + REMEDY;
     private static final String REUSED =
             "can have taken the name of a renamed column, because the sources' columns differ" + REUSE_REMEDY;
+
+    /** Only release 0.6.0 has stored it. */
     private static final String REBUILT =
             "can have taken the name of a renamed column before the source replaced its table" + REUSE_REMEDY;
+
     private static final Set<String> PROBLEMS = Set.of(MISSING, NEW, REUSED, REBUILT);
 
     private final Input input;
@@ -99,8 +102,6 @@ public final class UnprovenColumns {
                     || replaced.columnIds().isEmpty()) {
                 equalPeers.forEach(peer -> copyProblems(peer, problems));
                 compareColumns(replaced == null || replaced.columnIds().isEmpty() ? null : replaced, problems);
-            } else if (!names.equals(listNames(mirrored.oldBinding)) && mayHaveUnseenRename(replaced.source())) {
-                compareReplacedColumns(replaced.source(), problems);
             }
         }
         copyProblems(mirrored.oldBinding, problems);
@@ -145,47 +146,6 @@ public final class UnprovenColumns {
                         || !peers.isEmpty()
                         || input.hasIrreplaceableRows().test(tableId))) {
             problems.putAll(renames);
-        }
-    }
-
-    /** Returns whether the source can have renamed a column of {@code replaced} since that definition was read. */
-    private boolean mayHaveUnseenRename(PublishedTable replaced) {
-        if (input.vanishedOids().contains(replaced.oid())) {
-            return true;
-        }
-        return input.publication().findDatabaseOids() != null
-                && input.publication().tables().stream()
-                        .filter(current -> current.oid() == replaced.oid())
-                        .flatMap(current -> current.columns().stream())
-                        .anyMatch(column -> {
-                            PublishedColumn old = replaced.findColumn(column.number());
-                            return old != null && !old.name().equals(column.name());
-                        });
-    }
-
-    /**
-     * Fails the columns that follow one which only {@code replaced} or only its replacement has, unless both have them in the key or nothing
-     * depends on the names (journal/bugs/save82-rename-before-unseen-rebuild.md).
-     */
-    private void compareReplacedColumns(PublishedTable replaced, Map<Integer, String> problems) {
-        if (!LostRenames.dependsOnColumnNames(mirrored.catalog, tableId)) {
-            return;
-        }
-        List<String> oldNames =
-                replaced.columns().stream().map(PublishedColumn::name).toList();
-        List<String> newNames =
-                table.columns().stream().map(PublishedColumn::name).toList();
-        Set<String> leadingNames =
-                oldNames.stream().takeWhile(newNames::contains).collect(Collectors.toSet());
-        boolean followsNewColumn = false;
-        for (PublishedColumn column : table.columns()) {
-            String name = column.name();
-            if (!oldNames.contains(name)) {
-                followsNewColumn = true;
-            } else if ((followsNewColumn || !leadingNames.contains(name))
-                    && !(table.keyNames().contains(name) && replaced.keyNames().contains(name))) {
-                problems.put(columnIds.getOrDefault(column.number(), 0), REBUILT);
-            }
         }
     }
 

@@ -619,6 +619,10 @@ public final class FollowedTables {
         }
     }
 
+    public SourceCheckpoint getCheckpoint() {
+        return checkpoint;
+    }
+
     /** Makes the next commit save {@code next} atomically with its offset. A new value costs a write to the object store. */
     public void setCheckpoint(SourceCheckpoint next) {
         hasUnwrittenState |= !next.equals(checkpoint);

@@ -18,13 +18,8 @@ public interface PublishedTables {
         return false;
     }
 
-    /** Returns whether only the database's log shows a rename, so that mappings without OIDs mean that a part of it is lost. */
-    default boolean identifiesTablesByLog() {
-        return false;
-    }
-
-    /** Returns false if the lost part of the log is known not to have moved a column of {@code table}. */
-    default boolean mayHaveReorderedColumns(PublishedTable table) {
+    /** Returns whether {@code table} has the OID of a saved one only because of its name, after DDL that the connector has not read. */
+    default boolean isMatchedAcrossGap(PublishedTable table) {
         return false;
     }
 

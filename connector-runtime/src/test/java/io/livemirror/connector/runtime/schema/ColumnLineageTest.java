@@ -197,7 +197,7 @@ class ColumnLineageTest {
             names.forEach((number, name) -> columns.add(
                     new PublishedColumn(number, name, 23, -1, DataType.INTEGER, null, "", List.of(), false)));
             PublishedTable table = new PublishedTable(
-                    100,
+                    PublishedTable.FIRST_USER_OID,
                     "public",
                     "item",
                     false,

@@ -334,7 +334,7 @@ class LabelLineageTest {
                             enumLabels,
                             false));
             return new PublishedTable(
-                    100 + tableIndex,
+                    PublishedTable.FIRST_USER_OID + tableIndex,
                     "public",
                     "table" + tableIndex,
                     false,

@@ -42,9 +42,12 @@ final class MigrationModel {
 
     /** Each shard starts with {@code setup}; see {@link Shard#runMigration}. */
     MigrationModel(int shardCount, String setup) {
+        this(shardCount, setup, 5);
+    }
 
+    MigrationModel(int shardCount, String setup, int featureLevel) {
         editor.putNode(new NodeDefinition(1, "localhost", 1, 2, 3, 4, "a", false));
-        editor.registerFeatures(1, FeatureRange.SUPPORTED);
+        editor.registerFeatures(1, new FeatureRange(featureLevel, featureLevel));
         shards = IntStream.range(0, shardCount).mapToObj(Shard::new).toList();
         runOnAllShards(setup);
     }
@@ -158,7 +161,6 @@ final class MigrationModel {
         private final Map<Integer, Integer> reloadCounts = new HashMap<>();
         private Map<String, TableMapping> mappings = Map.of();
         private final Set<Integer> vanishedOids = new HashSet<>();
-        private boolean identifiesTablesByLog;
         private int nextOid = 16384;
 
         Shard(int index) {
@@ -191,7 +193,6 @@ final class MigrationModel {
 
         /** Runs {@code transaction} in a part of MySQL's log that is lost, and reloads the source. */
         void runLostMigration(String transaction) {
-            identifiesTablesByLog = true;
             mappings = new TreeMap<>(mappings);
             SourceReload.discardOids(mappings);
             runMigration(transaction);
@@ -256,9 +257,7 @@ final class MigrationModel {
             tables.forEach((name, table) -> published.add(table.describeTable(name)));
             PublicationReconciler.Input input = new PublicationReconciler.Input(
                     sourceId,
-                    identifiesTablesByLog
-                            ? new LoggedTables(published)
-                            : hasOids ? new CatalogTables(published) : new TestTables(published),
+                    hasOids ? new CatalogTables(published) : new TestTables(published),
                     new MemberSizes(Set.of(), Set.of(), 0, 0, Map.of()),
                     mappings,
                     null,
@@ -284,13 +283,6 @@ final class MigrationModel {
         @Override
         public Set<Integer> findDatabaseOids() {
             return tables.stream().map(PublishedTable::oid).collect(Collectors.toSet());
-        }
-    }
-
-    private record LoggedTables(List<PublishedTable> tables) implements PublishedTables {
-        @Override
-        public boolean identifiesTablesByLog() {
-            return true;
         }
     }
 

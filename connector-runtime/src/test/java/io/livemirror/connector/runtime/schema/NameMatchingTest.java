@@ -241,15 +241,14 @@ class NameMatchingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"16384, -t, 0", "16384, t>old, 0", "20000, -t, 1", "20000, t>old, 1"})
-    void onlyANewerUnpublishedTableKeepsTheGrantsOfTheOneThatItReplaces(
-            int oid, String removal, int expectedGrantCount) {
+    @CsvSource({"16384, -t", "16384, t>old", "20000, -t", "20000, t>old"})
+    void unpublishedTableThatReplacesOneWithAGrantedViewAwaitsItsConfirmation(int oid, String removal) {
         model.runOnAllShards("-t;+t");
-        int roleId = createRole(createView("t"));
+        createRole(createView("t"));
         east.runMigration(removal);
         east.tables.put("t", new MigrationModel.Table(oid));
         east.runMigration("t.+note");
-        assertThat(model.editor.getCatalog().roles().get(roleId).grants()).hasSize(expectedGrantCount);
+        assertThat(model.editor.getBindings().getOrigin(model.getTableId("t")).refusals()).containsOnlyKeys(east.sourceId);
     }
 
     @ParameterizedTest

@@ -8,15 +8,13 @@ import io.livemirror.catalog.SourceOrigin;
 import io.livemirror.catalog.TableDefinition;
 import io.livemirror.catalog.TableOrigin;
 import io.livemirror.connector.runtime.schema.PublicationReconciler.Input;
-import io.livemirror.connector.runtime.schema.PublicationReconciler.Result;
 import io.livemirror.connector.runtime.table.PublishedTable;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 
-/** Keeps a source's DDL from giving readers the rows of a table that the mirror has not had. */
-final class UnmirroredTables {
-    private UnmirroredTables() {}
+/** Keeps an excluded table out of the mirror under its later names. */
+final class ExcludedSuccessors {
+    private ExcludedSuccessors() {}
 
     /** Adds the new names of renamed tables and detached partitions to {@code excluded_tables}. A former name stays, for its next table. */
     static void extendExclusions(Input input, CatalogEditor editor, RemovedTables removedTables) {
@@ -72,43 +70,6 @@ final class UnmirroredTables {
         // With the former name, it is the same table of the other shards, which mirror it and have renamed it already.
         return origin.awaitedSourceIds().contains(input.sourceId())
                 || (hasLeft && !origin.formerNames().contains(formerName));
-    }
-
-    /**
-     * Ends the grants on each table that an unmirrored one has replaced which is no copy of it, because it is older than that
-     * table or than the source. A newer one is a rebuild, and keeps them. {@code results} are those of the edit since {@code base}.
-     */
-    static void restrictReplacements(
-            Input input, Catalog base, CatalogEditor editor, Map<String, Result> results, RemovedTables removedTables) {
-        SourceDefinition source = base.sources().get(input.sourceId());
-        // The other connectors number the tables as they find them.
-        if (source == null
-                || source.origin() == null
-                || !source.origin().connectorName().equals("postgres")) {
-            return;
-        }
-        Set<Integer> mirroredOids = new HashSet<>();
-        input.mappings().values().stream()
-                .filter(mapping -> mapping.tableId() != 0)
-                .forEach(mapping -> mirroredOids.add(mapping.source().oid()));
-        for (Result result : results.values()) {
-            int tableId = result.mapping().tableId();
-            PublishedTable table = result.mapping().source();
-            if (tableId == 0 || mirroredOids.contains(table.oid())) {
-                continue;
-            }
-            ReleasedName released = NameSuccession.findReleasedName(base, table);
-            if (input.mappings().values().stream()
-                    .filter(mapping -> mapping.tableId() != 0
-                            && (mapping.source().formatName().equals(table.formatName())
-                                    || (released != null && mapping.tableId() == released.tableId())))
-                    .map(TableMapping::source)
-                    .anyMatch(replaced -> (Integer.compareUnsigned(table.oid(), replaced.oid()) < 0
-                                    || (removedTables.isInitialTable(table) && !hasMember(table, replaced)))
-                            && !hasMember(replaced, table))) {
-                GrantRevoker.restrictTable(editor, editor.getCatalog(), input.sourceId(), 0, tableId);
-            }
-        }
     }
 
     /** Returns whether the source's last table of that name was mirrored. */
