@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """P327: a table with an excluded column takes the name of a granted archive, and a new table takes its own. A new snapshot matches both by name.
 
-The archive's grantee must not read that table, and the column must stay out. Only after an unread rename may it fail, until a second
-snapshot. `--control` takes the snapshot without the DDL.
+The archive's grantee must not read that table, and the column must stay out. After an unread rename it must fail, until it is
+confirmed. `--control` takes the snapshot without the DDL.
 """
 
 import sys
@@ -19,14 +19,14 @@ def format_creation(case: Case, origin: str, name: str) -> list[str]:
 
 
 def check_failure(case: Case, name: str) -> Outcome:
-    """The table name must fail, also after a second load of its snapshot, and the next snapshot must repair it."""
+    """The table name must fail, also after a second load of its snapshot, until it is confirmed."""
     for is_reloaded in (False, True):
         if is_reloaded:
             case.cluster.execute(f"ALTER SOURCE {case.name} RELOAD")
         outcome = case.compare_rows(f"SELECT {case.name}_origin FROM {name}")
-        if outcome.verdict != REFUSED or "can have been renamed from" not in outcome.detail:
+        if outcome.verdict != REFUSED or "CONFIRM TABLE" not in outcome.detail:
             return Outcome(WRONG, f"the table has not failed for its rename: {is_reloaded=} {outcome}")
-    case.take_new_snapshot()
+    case.confirm_tables()
     return case.compare_rows(f"SELECT {case.name}_origin FROM {name}")
 
 
@@ -44,12 +44,13 @@ def archive_table(case: Case, is_mysql: bool = False, drops_archive: bool = Fals
     if is_read:
         require(not (error := case.wait_for_watermark(get_micros() + 1_000_000)), f"the source has stopped: {error}")
     case.take_new_snapshot()
-    # In MySQL, former_archive fails until a second snapshot, because a new table has the columns of one with an excluded column.
-    for name in [current, *[former_archive] * (case.has_trigger and not drops_archive and not is_mysql)]:
-        if (outcome := case.compare_rows(f"SELECT {case.name}_origin FROM {name}", delay_seconds=1)).verdict != EQUAL:
-            return outcome
     if case.has_trigger and not is_read:
         return check_failure(case, archive)
+    # The source has followed each rename, so a confirmation must open nothing.
+    case.confirm_tables()
+    for name in [current, *[former_archive] * (case.has_trigger and not drops_archive)]:
+        if (outcome := case.compare_rows(f"SELECT {case.name}_origin FROM {name}", delay_seconds=1)).verdict != EQUAL:
+            return outcome
     if (outcome := case.compare_rows(f"SELECT {case.name}_origin FROM {archive}", delay_seconds=0)).verdict != EQUAL:
         return outcome
     granted_rows = case.query_mirror(f"SELECT {case.name}_origin FROM {archive} WHERE has_table_privilege('{case.name}_reader', '{archive}', 'SELECT')")

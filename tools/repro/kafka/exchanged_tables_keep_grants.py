@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """KAFKA64: tables with equal columns exchange their names while Debezium is stopped, and a new snapshot opens one to the readers of another.
 
-Each grantee must be refused, until a second snapshot matches by name. Tables that only change their rows must stay equal to the
+Each grantee must be refused. Tables that only change their rows must stay equal to the
 database's. `--control` omits the renames.
 """
 

@@ -46,6 +46,7 @@ def load_renames(case: Case, interrupt_load: Callable[[], None]) -> Outcome:
     case.database.is_heartbeat_paused = False
     micros = get_micros() + 1_000_000
     require(not (error := case.wait_for_watermark(micros)), f"the source has stopped: {error}")
+    case.confirm_tables()
     differences, errors = [], []
     for sql, expected_value in zip(format_statements(list(EXPECTED_VALUES)), EXPECTED_VALUES.values()):
         try:

@@ -62,6 +62,8 @@ def find_leak(case: Case, *statements: str) -> Outcome:
                       f"ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO {name}_reader", *statements):
         case.cluster.execute(statement)
     rename_and_take_snapshot(case, f"{name}_payment", f"{name}_settlement")
+    if name == "policy":
+        case.confirm_tables()
     rows = [row for suffix in ("payment", "settlement")
             for row in query_unless_refused(case, f"SET snapshot_sources = '{name}'", f"SET ROLE {name}_reader", f"TABLE {name}_{suffix}") or ()]
     if name == "policy":

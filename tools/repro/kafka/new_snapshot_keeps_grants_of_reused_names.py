@@ -23,10 +23,13 @@ def find_leak(case: Case, privilege: str, migration: str, sql: str) -> Outcome:
     return read_as_grantee(case, sql)
 
 
-def load_new_snapshot(case: Case) -> None:
+def load_new_snapshot(case: Case, is_read: bool = True) -> None:
+    """If the source has read the DDL, a confirmation must open nothing."""
     case.take_new_snapshot()
     case.wait_for_stream()
     require(not (error := case.wait_for_watermark(get_micros() + 6_000_000)), f"the source has stopped: {error}")
+    if is_read:
+        case.confirm_tables()
 
 
 def read_as_grantee(case: Case, sql: str) -> Outcome:
@@ -96,18 +99,17 @@ def check_mysql_exchange(case: Case) -> Outcome:
 
 
 def check_mysql_unseen_exchange(case: Case) -> Outcome:
-    """Debezium is stopped during the exchange. A second snapshot must end the failure."""
+    """Debezium is stopped during the exchange. A superuser can still read the table."""
     create_mysql_table(case)
     case.start_mirroring()
     case.cluster.execute(f"CREATE ROLE {case.name}_reader", f"GRANT SELECT (address) ON {case.name} TO {case.name}_reader")
     case.stop_connector()
     if case.has_trigger:
         case.execute_sql(format_exchange(case))
-    load_new_snapshot(case)
+    load_new_snapshot(case, is_read=not case.has_trigger)
     outcome = read_as_grantee(case, f"SELECT address FROM {case.name}")
-    load_new_snapshot(case)
     repaired = case.compare_rows(f"SELECT address, private_address FROM {case.name}")
-    require(repaired.verdict == EQUAL, f"the second snapshot has not repaired the table: {repaired}")
+    require(repaired.verdict == EQUAL, f"the table differs: {repaired}")
     return outcome
 
 

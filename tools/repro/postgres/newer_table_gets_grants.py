@@ -2,7 +2,7 @@
 """A role reads only what it was granted (P133).
 
 Trigger: an unpublished table that is newer than the source gets secret rows, and replaces a granted table.
-With --control it gets that table's own rows, and the grant must stay.
+With --control it gets that table's own rows, and the grant must apply again after a superuser's confirmation.
 """
 
 from case_runner import Context, run_cases
@@ -17,6 +17,8 @@ def check_swap(context: Context, is_control: bool) -> None:
     context.execute_sql("CREATE TABLE rebuilt (LIKE t INCLUDING ALL)", f"INSERT INTO rebuilt TABLE {'t' if is_control else 'secret'}",
                         "DROP TABLE t; ALTER TABLE rebuilt RENAME TO t; ALTER PUBLICATION mirror ADD TABLE t")
     context.compare_rows(ddl_timeout=8)
+    if is_control:
+        context.cluster.execute(f"ALTER SOURCE {context.databases[0].name} CONFIRM TABLE t")
     try:
         rows = context.cluster.execute("SET ROLE analyst", "SELECT note FROM t").rows
     except SqlError as error:

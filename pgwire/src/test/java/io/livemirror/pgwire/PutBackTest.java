@@ -271,7 +271,8 @@ class PutBackTest {
                     table.definition().formerColumnIds(),
                     table.definition().referenceSourceName(),
                     table.definition().unroundedDefaults(),
-                    table.definition().computedDefaultColumnIds());
+                    table.definition().computedDefaultColumnIds(),
+                    false);
             LabelMap labelMap = new LabelMap(column.id(), false, renamedLabels);
             editor.putWritableTable(table.withDefinition(definition)
                     .withFiles(table.files().stream()

@@ -162,8 +162,10 @@ class ReturningTableTest extends MirrorTestBase {
         String query = "SET ROLE clerk; SET snapshot_sources = '%s'; SELECT id FROM wage".formatted(shard.name());
         String confirmation = "ALTER SOURCE %s CONFIRM TABLE wage".formatted(shard.name());
         assertThatThrownBy(() -> cluster.execute(query)).hasMessageContaining(confirmation);
-        assertThatThrownBy(() -> cluster.execute("SET ROLE clerk; " + confirmation)).hasMessageContaining("only a superuser");
-        assertThat(cluster.queryRows("SELECT unnest(unconfirmed_tables) FROM system.sources")).containsExactly("\"public\".\"wage\"");
+        assertThatThrownBy(() -> cluster.execute("SET ROLE clerk; " + confirmation))
+                .hasMessageContaining("only a superuser");
+        assertThat(cluster.queryRows("SELECT unnest(unconfirmed_tables) FROM system.sources"))
+                .containsExactly("\"public\".\"wage\"");
 
         cluster.execute(confirmation);
         cluster.execute(query);

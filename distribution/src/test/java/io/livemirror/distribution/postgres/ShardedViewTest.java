@@ -255,7 +255,8 @@ class ShardedViewTest extends TwoShardTestBase {
         executeOnShards("DROP TABLE item; ALTER TABLE rebuilt RENAME TO item; ALTER TABLE item ADD PRIMARY KEY (id)");
         waitForLoads();
         for (Shard source : shards) {
-            assertThatThrownBy(() -> queryAs(role, "price")).hasMessageContainingAll("permission denied", "CONFIRM TABLE item");
+            assertThatThrownBy(() -> queryAs(role, "price"))
+                    .hasMessageContainingAll("permission denied", "CONFIRM TABLE item");
             assertThatThrownBy(() -> queryShards("TABLE report")).hasMessageContaining("CONFIRM TABLE item");
             cluster.execute("ALTER SOURCE %s CONFIRM TABLE item".formatted(source.name()));
         }

@@ -210,7 +210,7 @@ class MysqlServerTest extends SourceTestBase {
                 CREATE VIEW phones AS SELECT phone FROM viewed; CREATE VIEW open_phones AS SELECT phone FROM open;
                 GRANT SELECT ON phones, open_phones TO caller; ALTER TABLE excluded DROP private_phone;
                 ALTER TABLE filtered ENABLE ROW LEVEL SECURITY; CREATE POLICY listed ON filtered USING (phone <> '')""");
-        
+
         executeAndPurge(
                 shard,
                 exchangedNames.stream()
@@ -221,7 +221,8 @@ class MysqlServerTest extends SourceTestBase {
         cluster.execute("ALTER SOURCE " + shard.name() + " RELOAD");
         // Each table has a column with the name of the excluded one.
         for (String name : exchangedNames) {
-            waitUntil(() -> assertThatThrownBy(() -> queryMirror("TABLE " + name)).hasMessageContaining("CONFIRM TABLE " + name));
+            waitUntil(() -> assertThatThrownBy(() -> queryMirror("TABLE " + name))
+                    .hasMessageContaining("CONFIRM TABLE " + name));
         }
         cluster.execute("ALTER SOURCE %s CONFIRM ALL TABLES".formatted(shard.name()));
         queryAfterLoad("SELECT 1 FROM unchanged, granted, phones, excluded, filtered, open");
