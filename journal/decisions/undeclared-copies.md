@@ -14,7 +14,7 @@
 The comparison reads up to 8 keys of each source, and hashes the rows with those keys on all sources. Only sources that are still equal are counted, and only those with equal counts are hashed whole.
 A sharded table therefore costs two short queries at any size. The result holds until a source commits. After that it is repeated within a budget of 1% of the time per table and gateway, with a burst of 1.2 s, and at least every 10 s.
 
-A shard key counts as a declaration, because it states that a row's values determine its source. So the benchmarks' tables are never compared.
+A shard key counts as a declaration, because it states that a row's values determine its source. A distinct table of over a million rows is compared only every 10 s.
 
 **What remains.** Copies that differ in one value, such as a `created_at` of their own, are not refused. Under load, a table that becomes a copy can be joined for up to 10 s.
-A transaction's older snapshot is judged by the newest rows.
+A transaction's older snapshot can be judged by a newer comparison.

@@ -45,7 +45,7 @@ def main() -> tuple[bool, str]:
         cluster.refresh_status()
         require([node["scan_worker"] for node in cluster.nodes] == [False] * 3 + [True] * 2, f"unexpected roles: {cluster.nodes}")
         cluster.execute("CREATE TABLE item (id bigint PRIMARY KEY, amount integer, label text)", "CREATE SOURCE first", "CREATE SOURCE second",
-                        "CREATE INDEX ON item (amount)")
+                        "CREATE INDEX ON item (amount)", "ALTER TABLE item SET SHARDED")
         # A worker is the gateway, so one fragment runs on its own node.
         with cluster.connect(3, "-c aggregate_cache=off") as connection, cluster.connect(0, "-c aggregate_cache=off") as transaction:
             send_changes(cluster, connection, 1, create_changes("insert", range(ROW_COUNT)))

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param referenceSourceName the only source that queries read, if every source has a copy of the table
  * @param unroundedDefaults by column id, the declared defaults that the column's first type may have rounded
  * @param computedDefaultColumnIds the columns whose default only the source can evaluate
+ * @param sharded whether SET SHARDED has declared that equal rows of several sources are no copies; false below feature level 5
  */
 public record TableDefinition(
         TableSchema schema,
@@ -29,7 +30,8 @@ public record TableDefinition(
         Map<String, Integer> formerColumnIds,
         @Nullable String referenceSourceName,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, String> unroundedDefaults,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> computedDefaultColumnIds) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> computedDefaultColumnIds,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sharded) {
     public TableDefinition {
         shardKeyColumnIds = List.copyOf(shardKeyColumnIds);
         formerColumnIds = Map.copyOf(formerColumnIds);
@@ -43,7 +45,7 @@ public record TableDefinition(
             int nextColumnId,
             Map<String, Integer> formerColumnIds,
             @Nullable String referenceSourceName) {
-        this(schema, shardKeyColumnIds, nextColumnId, formerColumnIds, referenceSourceName, Map.of(), Set.of());
+        this(schema, shardKeyColumnIds, nextColumnId, formerColumnIds, referenceSourceName, Map.of(), Set.of(), false);
     }
 
     public TableDefinition(TableSchema schema, List<Integer> shardKeyColumnIds, int nextColumnId) {
@@ -58,7 +60,8 @@ public record TableDefinition(
                 formerColumnIds,
                 sourceName,
                 unroundedDefaults,
-                computedDefaultColumnIds);
+                computedDefaultColumnIds,
+                sharded && sourceName == null);
     }
 
     /** Returns the schema for senders. Its defaults are those of new rows; those of {@link #schema} are for stored rows. */

@@ -546,7 +546,47 @@ final class QueryRunner {
                                         .anyMatch(read -> read.relation() instanceof Relation.MirroredTable),
                                 state.isMonitoring));
         state.service.environment.connectors().checkQuery(request);
-        return state.service.environment.gateway().startQuery(request);
+        return startUnlessCopied(plan, request);
+    }
+
+    /** If a table cannot be compared yet, the query itself waits or has the better error. It must not answer unchecked. */
+    private QueryResult startUnlessCopied(Plan plan, QueryRequest request) {
+        Supplier<@Nullable LivemirrorException> check =
+                () -> state.service.copies.findError(plan, request, comparison -> startCancellable(comparison, false));
+        QueryResult result = null;
+        try {
+            LivemirrorException error;
+            try {
+                error = check.get();
+            } catch (LivemirrorException exception) {
+                if (exception.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+                    throw exception;
+                }
+                result = startCancellable(request, scansHiddenRows(plan));
+                result.waitForSnapshot();
+                error = check.get();
+            }
+            if (error != null) {
+                throw error;
+            }
+            return result != null ? result : state.service.environment.gateway().startQuery(request);
+        } catch (RuntimeException exception) {
+            if (result != null) {
+                result.close();
+            }
+            throw exception;
+        }
+    }
+
+    private QueryResult startCancellable(QueryRequest request, boolean scansHiddenRows) {
+        QueryResult result = state.service.environment.gateway().startQuery(request);
+        try {
+            state.activity.attachQuery(result, scansHiddenRows);
+            return result;
+        } catch (RuntimeException exception) {
+            result.close();
+            throw exception;
+        }
     }
 
     /** Returns the owner of the view that the query names, or null if it names none. The first superuser stands for all of them. */

@@ -51,6 +51,7 @@ public final class SqlService implements AutoCloseable {
     final StatusExchange statusExchange;
     final SystemTables systemTables;
     final ClusterStatistics statistics;
+    final UndeclaredCopies copies;
     final SampleCache samples;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -82,6 +83,7 @@ public final class SqlService implements AutoCloseable {
         systemTables = new SystemTables(statusExchange, environment.resources());
         statistics = new ClusterStatistics(statusExchange, environment.clock());
         samples = new SampleCache(environment.gateway());
+        copies = new UndeclaredCopies(environment.watermarks());
         timeoutTask = timer.scheduleWithFixedDelay(
                 registry::enforceTimeouts,
                 TIMEOUT_CHECK_PERIOD_MILLIS,

@@ -268,7 +268,8 @@ record TableRollback(CatalogEditor editor, Catalog copy, Set<String> storedKeys,
                 definition.formerColumnIds(),
                 definition.referenceSourceName(),
                 definition.unroundedDefaults(),
-                definition.computedDefaultColumnIds());
+                definition.computedDefaultColumnIds(),
+                definition.sharded());
     }
 
     private void reportTable(WritableTable table, String outcome) {

@@ -1,10 +1,8 @@
 package io.livemirror.connector.postgres;
 
-import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.catalog.SourceOrigin;
-import io.livemirror.catalog.TableDefinition;
 import io.livemirror.connector.postgres.schema.TextColumnMigration;
 import io.livemirror.connector.postgres.session.FinishedTextMigration;
 import io.livemirror.connector.postgres.session.PostgresDatabase;
@@ -32,7 +30,6 @@ import io.livemirror.core.schema.TableSchema;
 import io.livemirror.query.QueryRequest;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -74,49 +71,15 @@ final class PostgresConnector extends RuntimeConnector {
         SourceChecker.Report report = SourceChecker.checkServer(server, List.of(publicationName), options);
         requireNoProblems(sourceName, report.problems());
         report.warnings().forEach(warnings);
-        findReferenceTables(server, report).forEach(warnings);
-        return report.tables().stream().map(PublishedTable::createSchema).toList();
-    }
-
-    /** Compares rows with an existing shard, which is better evidence than the report's. */
-    private List<String> findReferenceTables(SourceServer server, SourceChecker.Report report) {
-        Catalog catalog = catalogs.getCatalog();
-        SourceDefinition other = catalog.sources().values().stream()
-                .filter(source -> !source.finished()
-                        && source.origin() != null
-                        && source.origin().connectorName().equals(PostgresConnectorFactory.NAME)
-                        && !source.origin().isPaused(catalog))
+        String referenceName = catalogs.getCatalog().sources().values().stream()
+                .filter(source -> !source.staged())
+                .map(SourceDefinition::name)
                 .findFirst()
-                .orElse(null);
-        if (other == null || other.origin() == null) {
-            return report.referenceTableWarnings();
-        }
-        try (SourceConnection connection = server.connect(Purpose.CONTROL);
-                SourceConnection otherConnection = getServer(other.origin()).connect(Purpose.CONTROL)) {
-            Map<String, String> equalSamples = new SchemaAdvisor(connection, report.tables()).sampleTables();
-            List<PublishedTable> otherTables = Publication.read(
-                            otherConnection,
-                            PostgresSourceOptions.parse(other.origin().options())
-                                    .publicationName())
-                    .tables();
-            equalSamples
-                    .entrySet()
-                    .retainAll(new SchemaAdvisor(otherConnection, otherTables)
-                            .sampleTables()
-                            .entrySet());
-            List<String> warnings = new ArrayList<>();
-            for (PublishedTable table : report.tables()) {
-                TableDefinition mirrored = catalog.findTable(table.schemaName(), table.name());
-                if (equalSamples.containsKey(table.formatName())
-                        && (mirrored == null || mirrored.referenceSourceName() == null)) {
-                    warnings.add(SchemaAdvisor.formatReferenceAdvice(
-                            table, "its first rows equal those of source " + other.name(), other.name()));
-                }
-            }
-            return warnings;
-        } catch (SQLException | LivemirrorException _) {
-            return report.referenceTableWarnings();
-        }
+                .orElse(sourceName);
+        report.referenceTableWarnings()
+                .forEach(warning ->
+                        warnings.accept(warning.replace(SchemaAdvisor.ANY_SOURCE, "SOURCE " + referenceName)));
+        return report.tables().stream().map(PublishedTable::createSchema).toList();
     }
 
     /** Only the leader knows the saved position, so it checks the rest of the history when it connects. */

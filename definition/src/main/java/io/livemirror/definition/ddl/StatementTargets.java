@@ -191,6 +191,7 @@ public final class StatementTargets {
                     case AddColumn _,
                             RenameTable _,
                             SetReferenceSource _,
+                            DefinitionStatement.SetSharded _,
                             SetSourceMigration _,
                             DefinitionStatement.SetRowSecurity _ -> List.of();
                 });

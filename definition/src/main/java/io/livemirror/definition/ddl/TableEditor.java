@@ -43,6 +43,7 @@ public final class TableEditor {
     private List<Integer> keyColumnIds = List.of();
     private List<Integer> shardKeyColumnIds = List.of();
     private @Nullable String referenceSourceName;
+    private boolean isSharded;
     private int nextColumnId = 1;
 
     private TableEditor(int tableId, String schemaName, String name, @Nullable TableSchema previousSchema) {
@@ -86,6 +87,7 @@ public final class TableEditor {
         editor.unroundedDefaults.putAll(table.unroundedDefaults());
         editor.computedDefaultColumnIds.addAll(table.computedDefaultColumnIds());
         editor.referenceSourceName = table.referenceSourceName();
+        editor.isSharded = table.sharded();
         editor.nextColumnId = table.nextColumnId();
         return editor;
     }
@@ -299,6 +301,12 @@ public final class TableEditor {
 
     void setReferenceSource(@Nullable String sourceName) {
         referenceSourceName = sourceName;
+        isSharded = false;
+    }
+
+    void setSharded() {
+        referenceSourceName = null;
+        isSharded = true;
     }
 
     /** Returns the definition. Its version increases only if the schema, or that for senders, differs from the previous one. */
@@ -314,7 +322,8 @@ public final class TableEditor {
                 formerColumnIds,
                 referenceSourceName,
                 unroundedDefaults,
-                computedDefaultColumnIds);
+                computedDefaultColumnIds,
+                isSharded);
     }
 
     private boolean changesKeyEncoding(ColumnSchema column, DataType type) {

@@ -158,6 +158,10 @@ final class TableStatements {
             case DefinitionStatement.SetRowSecurity set ->
                 PolicyStatements.setRowSecurity(editor, table.build().schema().id(), set);
             case SetShardKey set -> table.setShardKey(set.columnNames());
+            case DefinitionStatement.SetSharded _ -> {
+                RequiredFeatures.requireLevel(editor.getCatalog(), 5, "SET SHARDED");
+                table.setSharded();
+            }
             case SetReferenceSource set -> {
                 if (set.sourceName() != null) {
                     ReferenceSources.requireActiveSource(editor.getCatalog(), set.sourceName());

@@ -122,6 +122,9 @@ public sealed interface DefinitionStatement extends Statement {
     /** {@code SET REFERENCE SOURCE name}, or {@code DROP REFERENCE SOURCE} if the name is null. */
     record SetReferenceSource(@Nullable String sourceName) implements TableAction {}
 
+    /** DROP REFERENCE SOURCE undoes it too. */
+    record SetSharded() implements TableAction {}
+
     /** DROP. Only the names of tables and views can have a schema. */
     record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
             implements DefinitionStatement {}

@@ -256,6 +256,8 @@ final class TableDefinitionParser {
             return new SetReferenceSource(tokens.readIdentifier());
         } else if (tokens.accept("drop", "reference", "source")) {
             return new SetReferenceSource(null);
+        } else if (tokens.accept("set", "sharded")) {
+            return new DefinitionStatement.SetSharded();
         } else if (tokens.accept("set", "source")) {
             String sourceName = tokens.readIdentifier();
             tokens.expect("migrated", "at", "sequence");

@@ -6,7 +6,6 @@ import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.TypeKind;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,11 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the tables and columns that can be mirrored, but on which a query's answer would surprise its author. */
 public record SchemaAdvisor(SourceConnection connection, List<PublishedTable> tables) {
-    private static final int SAMPLE_ROW_COUNT = 100;
+    /** Ends a warning about a reference table, in place of a source's name. */
+    public static final String ANY_SOURCE = "SOURCE ...";
 
-    public static String formatReferenceAdvice(PublishedTable table, String evidence, String sourceName) {
-        return "table %s looks like a reference table, since %s. If every shard has a copy, joins repeat its rows; run ALTER TABLE %1$s SET REFERENCE SOURCE %3$s"
-                .formatted(table.formatName(), evidence, sourceName);
+    private static String formatReferenceAdvice(PublishedTable table, String evidence) {
+        return "table %s looks like a reference table, since %s. If every shard has a copy, joins with it fail; run ALTER TABLE %1$s SET REFERENCE %3$s"
+                .formatted(table.formatName(), evidence, ANY_SOURCE);
     }
 
     /** Judges by one shard's definitions alone which tables every shard may have a copy of. */
@@ -31,33 +31,13 @@ public record SchemaAdvisor(SourceConnection connection, List<PublishedTable> ta
             if (shardKeyName != null) {
                 if (table.columns().stream().noneMatch(column -> column.name().equals(shardKeyName))) {
                     warnings.add(formatReferenceAdvice(
-                            table, "it lacks the column " + shardKeyName + " that most tables have", "..."));
+                            table, "it lacks the column " + shardKeyName + " that most tables have"));
                 }
             } else if (isLookupTable(table)) {
-                warnings.add(formatReferenceAdvice(table, "it is small, and only the target of foreign keys", "..."));
+                warnings.add(formatReferenceAdvice(table, "it is small, and only the target of foreign keys"));
             }
         }
         return warnings;
-    }
-
-    /** Returns, by table name, a checksum of the first rows in key order of each table that has rows. */
-    public Map<String, String> sampleTables() throws SQLException {
-        Map<String, String> checksums = new HashMap<>();
-        connection.execute("SET statement_timeout = '2s'; " + TableLocks.formatTimeout(2000, false));
-        for (PublishedTable table : tables) {
-            if (table.keyProblem() == null) {
-                String keys = table.keyNames().stream()
-                        .map(SourceConnection::quoteName)
-                        .collect(Collectors.joining(", "));
-                connection
-                        .queryRows(
-                                "SELECT sum(hashtextextended(sample::text, 0)) FROM (%s ORDER BY %s LIMIT %d) sample HAVING count(*) > 0"
-                                        .formatted(TableQueries.formatQuery(table, connection), keys, SAMPLE_ROW_COUNT),
-                                row -> row.getString(1))
-                        .forEach(checksum -> checksums.put(table.formatName(), checksum));
-            }
-        }
-        return checksums;
     }
 
     /** Names the opaque columns, and those that this machine cannot sort. */

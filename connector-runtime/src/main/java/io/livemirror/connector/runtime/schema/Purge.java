@@ -1,5 +1,7 @@
 package io.livemirror.connector.runtime.schema;
 
+import io.livemirror.definition.relation.StoredRows;
+
 /**
  * The mirrored rows of partitions or children that were dropped, detached or emptied. The conditions are SQL over the key
  * columns, which {@link #formatColumnName} names.
@@ -10,6 +12,6 @@ package io.livemirror.connector.runtime.schema;
  */
 public record Purge(String condition, String overlapCondition, long lsn) {
     public static String formatColumnName(int columnId) {
-        return "c" + columnId;
+        return StoredRows.formatColumnName(columnId);
     }
 }

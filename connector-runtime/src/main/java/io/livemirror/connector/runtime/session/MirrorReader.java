@@ -2,7 +2,6 @@ package io.livemirror.connector.runtime.session;
 
 import io.livemirror.catalog.BindingRegistry;
 import io.livemirror.catalog.Catalog;
-import io.livemirror.catalog.CatalogEditor;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.catalog.TableDefinition;
@@ -21,20 +20,13 @@ import io.livemirror.core.type.ValueValidator;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
-import io.livemirror.definition.relation.CatalogLookup;
-import io.livemirror.definition.relation.SearchPath;
-import io.livemirror.execution.expression.EvaluationContext;
-import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.definition.relation.StoredRows;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.query.QueryGateway;
 import io.livemirror.query.QueryRequest;
 import io.livemirror.query.QueryResult;
 import io.livemirror.query.StatementRestartException;
-import io.livemirror.sql.parser.SqlParser;
-import io.livemirror.sql.planner.CachingQueryPlanner;
-import io.livemirror.sql.relation.RelationLookup;
-import io.livemirror.sql.relation.RelationStatistics;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -244,48 +236,15 @@ public final class MirrorReader {
             String sql,
             long minMicros,
             BiConsumer<List<DataType>, Batch> consumer) {
-        List<ColumnSchema> columns = table.columns().stream()
-                .map(column -> new ColumnSchema(
-                        column.id(),
-                        Purge.formatColumnName(column.id()),
-                        // The bounds of a range partition are evaluated only in the collation C.
-                        column.type().removeCollation(),
-                        column.nullable(),
-                        column.defaultText(),
-                        column.formerScale()))
-                .toList();
-        CatalogEditor editor = new CatalogEditor(catalogs.getCatalog());
-        editor.putTable(new TableDefinition(
-                new TableSchema(
-                        table.id(), table.version(), table.schemaName(), table.name(), columns, table.keyColumnIds()),
-                List.of(),
-                0));
-        // The bindings guard users' queries against the states that this one helps to repair.
-        editor.setBindings(BindingRegistry.EMPTY);
-        SourceDefinition source = editor.getCatalog().findSource(sourceName);
-        if (source != null && source.origin() != null) {
-            editor.putSource(source.withOrigin(source.origin().withUnpublishedByName(null)));
-        }
-        RelationLookup lookup = new CatalogLookup(
-                editor.getCatalog(), new SearchPath(List.of()), _ -> new RelationStatistics(0, Map.of()));
-        PlanNode plan = new CachingQueryPlanner()
-                .planQuery(sql, SqlParser.parseSelect(sql), List.of(), lookup)
-                .plan();
-        QueryRequest request = new QueryRequest(
-                plan,
-                editor.getCatalog(),
-                EvaluationContext.UTC,
-                _ -> List.of(),
+        QueryRequest request = StoredRows.createRequest(
+                catalogs.getCatalog(),
+                table,
+                sql,
                 new SnapshotOptions(SnapshotOptions.NO_STALENESS_LIMIT, 0, minMicros, List.of(sourceName), List.of()),
-                _ -> 0,
-                null,
-                false,
-                0,
-                0,
-                false);
+                null);
         try (QueryResult result = gateway.startQuery(request)) {
             for (Batch batch = readBatch(result); batch != null; batch = readBatch(result)) {
-                consumer.accept(PlanNodes.getOutputTypes(plan), batch);
+                consumer.accept(PlanNodes.getOutputTypes(request.plan()), batch);
             }
         }
     }

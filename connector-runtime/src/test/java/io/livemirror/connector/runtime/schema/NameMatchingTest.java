@@ -248,7 +248,8 @@ class NameMatchingTest {
         east.runMigration(removal);
         east.tables.put("t", new MigrationModel.Table(oid));
         east.runMigration("t.+note");
-        assertThat(model.editor.getBindings().getOrigin(model.getTableId("t")).refusals()).containsOnlyKeys(east.sourceId);
+        assertThat(model.editor.getBindings().getOrigin(model.getTableId("t")).refusals())
+                .containsOnlyKeys(east.sourceId);
     }
 
     @ParameterizedTest
