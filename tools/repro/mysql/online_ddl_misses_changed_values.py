@@ -67,6 +67,23 @@ def check_prepared_default(context: MysqlContext, is_control: bool) -> None:
                   "EXECUTE migration")
 
 
+def check_cached_expression(context: MysqlContext, is_control: bool) -> None:
+    """An ALTER TABLE under the default sql_mode reuses the table that an earlier statement has opened under NO_BACKSLASH_ESCAPES."""
+    run_migration(context, r"CREATE TABLE t (id int PRIMARY KEY, line varchar(30) AS (concat(id, '\n')) VIRTUAL); "
+                  "INSERT INTO t (id) VALUES (1)",
+                  "DO 0" if is_control else "SET sql_mode = concat(@@sql_mode, ',NO_BACKSLASH_ESCAPES')", "FLUSH TABLES", "SELECT id FROM t",
+                  "SET sql_mode = DEFAULT", "ALTER TABLE t ADD amount int, ALGORITHM = INSTANT", "FLUSH TABLES")
+
+
+def check_prepared_clause(context: MysqlContext, is_control: bool) -> None:
+    """Under the logged sql_mode, the clause that rounds the values is a part of a comment's string."""
+    sql = r"ALTER TABLE t ADD note int COMMENT 'a\', MODIFY amount decimal(5, 0) /* ' /* */"
+    run_migration(context, "CREATE TABLE t (id int PRIMARY KEY, amount decimal(5, 2)); INSERT INTO t VALUES (1, 1.25)",
+                  "SET sql_mode = concat(@@sql_mode, ',NO_BACKSLASH_ESCAPES')",
+                  "PREPARE migration FROM '{}'".format(sql.replace("'", "''")),
+                  "DO 0" if is_control else "SET sql_mode = DEFAULT", "EXECUTE migration")
+
+
 if __name__ == "__main__":
     run_mysql_cases("online_ddl_misses_changed_values", check_null_auto_increment, check_generated_backslash, check_virtual_backslash,
-                    check_copy_after_backslash, check_prepared_default)
+                    check_copy_after_backslash, check_prepared_default, check_cached_expression, check_prepared_clause)

@@ -67,6 +67,7 @@ def main() -> tuple[bool, str]:
         subprocess.check_output([f"{BINARY_DIRECTORIES[18]}/psql", "-v", "ON_ERROR_STOP=1", new_database.format_url()], input=dump)
         cluster.execute_sql(1, f"ALTER SOURCE shop CONNECTION '{new_database.format_url()}' RELOAD")
         wait_for_table(cluster)
+        cluster.execute_sql(1, "ALTER SOURCE shop CONFIRM ALL TABLES")
         if case == "enum_label":
             new_database.execute_sql("ALTER TYPE status ADD VALUE 'retired'")
             wait_for_table(cluster)

@@ -34,7 +34,11 @@ def finish_during_migration(context: Context, is_control: bool, *transactions: s
         context.cluster.execute(f"ALTER SOURCE {database.name} RELOAD TABLE t")
         context.notes.append("the table awaited RELOAD TABLE")
     rows = context.cluster.execute("SELECT id, amount FROM t").rows
-    require(rows == [("1", "100")], f"the saved amount is lost: {rows=}")
+    # FINISH FORCE may give up a whole transaction. One that changes the amount also records it in control.
+    saved_amounts = context.cluster.execute("SELECT id FROM control WHERE id >= 50 ORDER BY id DESC").rows
+    expected_amount = saved_amounts[0][0] if saved_amounts else "100"
+    context.notes.append(f"{saved_amounts=}")
+    require(rows == [("1", expected_amount)], f"the saved amount is lost: {expected_amount=} {rows=}")
 
 
 def check_backfill(context: Context, is_control: bool) -> None:
@@ -66,7 +70,8 @@ def check_renamed_column(context: Context, is_control: bool) -> None:
 
 
 def check_write_before_drop(context: Context, is_control: bool) -> None:
-    finish_during_migration(context, is_control, "UPDATE t SET amount = 50", "UPDATE t SET amount = 100", "ALTER TABLE t DROP amount",
+    finish_during_migration(context, is_control, *(f"UPDATE t SET amount = {amount}; INSERT INTO control VALUES ({amount})" for amount in (50, 70)),
+                            "ALTER TABLE t DROP amount",
                             columns=", twice int GENERATED ALWAYS AS (id * 2) VIRTUAL")
 
 

@@ -9,7 +9,7 @@ from view_migration_cases import SETUP, STATEMENT_INTERVAL_SECONDS
 
 
 def create_case(name: str, *statements: str, source_sql: str = "SELECT id, price FROM t", second_shard_command: str = "",
-                keeps_column_grant: bool = True, is_interleaved: bool = False) -> Case:
+                keeps_column_grant: bool = True, is_interleaved: bool = False, replaces_table: bool = False) -> Case:
     """second_shard_command runs on the mirror instead of the second shard's migration."""
     def check_migration(context: Context, is_control: bool) -> None:
         for _ in range(1 if is_control else 2):
@@ -28,6 +28,9 @@ def create_case(name: str, *statements: str, source_sql: str = "SELECT id, price
             if second_shard_command and not is_control:
                 context.cluster.execute(second_shard_command)
                 context.databases.pop()
+            if replaces_table:
+                context.compare_rows(source_sql)
+                context.cluster.execute(*(f"ALTER SOURCE {database.name} CONFIRM TABLE t" for database in databases))
             context.compare_rows("SELECT * FROM v", source_sql)
             context.cluster.execute(f"SET ROLE {role}", "SELECT * FROM v", source_sql if keeps_column_grant else "SELECT 1")
         finally:
@@ -54,7 +57,7 @@ run_cases(
                 "ALTER TABLE t DROP id; ALTER TABLE t RENAME tmp TO id; ALTER TABLE t ADD PRIMARY KEY (id)", keeps_column_grant=False),
     create_case("other_column_retyped", "ALTER TABLE t ALTER cost TYPE text"),
     create_case("table_recreated", "DROP TABLE t", "CREATE TABLE t (cost int, id int PRIMARY KEY, price int)",
-                "INSERT INTO t VALUES (1, 2, 3)"),
+                "INSERT INTO t VALUES (1, 2, 3)", replaces_table=True),
     create_case("reverted_table_rename", "ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME TO t"),
-    create_case("table_rotated", "ALTER TABLE t RENAME TO u; CREATE TABLE t (LIKE u INCLUDING ALL)", "INSERT INTO t VALUES (1, 2, 3)"),
+    create_case("table_rotated", "ALTER TABLE t RENAME TO u; CREATE TABLE t (LIKE u INCLUDING ALL)", "INSERT INTO t VALUES (1, 2, 3)", replaces_table=True),
 )

@@ -61,6 +61,7 @@ class HeldSnapshotTest {
             })
     void asOfTimestampFailsAfterAChangeOfWhatItReads(boolean isStaged, String statement) throws Exception {
         loadSource("second", isStaged, WATERMARK_MICROS);
+        cluster.execute("ALTER TABLE item SET SHARDED");
         String query = "SELECT count(note), sum(report.id) FROM item, report";
         try (Connection holder = cluster.connect(1);
                 Connection sharer = cluster.connect(2)) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a JSON Lines change log to a batch builder, flushing committed transactions whenever the input pauses. */
 public final class ChangeLogReader {
+    private static final List<String> ROWLESS_OPERATIONS =
+            List.of("begin", "commit", "heartbeat", "load_begin", "load_end");
+
     private final ChangeBatchBuilder writer;
     private final Supplier<Description> tableSupplier;
     private final Map<String, RowParser> tables = new HashMap<>();
@@ -248,6 +251,9 @@ public final class ChangeLogReader {
 
     private void applyRecord(ChangeRecord parsed, LineReader line) {
         String operation = requireField(parsed.operation, "op");
+        if (parsed.hasRow && ROWLESS_OPERATIONS.contains(operation)) {
+            throw createInvalid("op \"%s\" stores no \"row\"; send it in an insert or an update".formatted(operation));
+        }
         switch (operation) {
             case "begin" -> {
                 long commitTimestamp = requireField(parsed.commitTimestamp, "commit_timestamp");

@@ -71,6 +71,7 @@ class ChangeLogReaderTest {
             {"op":"insert","table":"parcel","row":{"id":1,"id":2}}      | column "id": the column appears twice
             {"op":"insert","table":"parcel","row":{"id":1,"size":2}}    | column "size": the column does not exist
             {"op":"insert","table":"box","row":{"id":1}}                | table "box" does not exist
+            {"op":"commit","table":"parcel","row":{"id":1}}             | op "commit" stores no "row"
             {"op":"delete","table":"parcel","key":{}}                   | column "id": the value is missing
             {"op":"delete","table":"parcel"}                            | field "key" is missing
             {"op":"upsert"}                                             | op "upsert" is unknown

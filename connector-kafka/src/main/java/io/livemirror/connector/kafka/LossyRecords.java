@@ -27,6 +27,7 @@ final class LossyRecords {
                 "the NULLs that an ALTER TABLE outside strict mode replaces",
                 "the values that a table copy changes in a session with its own time_zone or old_alter_table",
                 "a change of columns in a version comment at the end of a statement",
+                "the clauses of an ALTER TABLE that follow a string which ends in a backslash under NO_BACKSLASH_ESCAPES",
                 "the values that OPTIMIZE TABLE changes, as in a virtual column under NO_BACKSLASH_ESCAPES");
 
         private final String productName;

@@ -21,7 +21,9 @@ final class RequiredFeatures {
     private static final Map<String, Integer> LEVELS_BY_SETTING = Map.of("max_late_sources", 5);
 
     /** The built-in relations and their columns that releases have added since level 4, by qualified name. */
-    private static final Map<String, Integer> LEVELS_BY_BUILT_IN_NAME = Map.of("system.sources.unconfirmed_tables", 5, 
+    private static final Map<String, Integer> LEVELS_BY_BUILT_IN_NAME = Map.of(
+            "system.sources.unconfirmed_tables",
+            5,
             "system.query_tasks",
             5,
             "system.nodes.disk_free_bytes",

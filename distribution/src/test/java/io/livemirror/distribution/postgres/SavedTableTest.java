@@ -210,6 +210,7 @@ class SavedTableTest extends TwoShardTestBase {
             }
         }
         assertThat(copiedSteps).containsExactly(1, 5, 6);
+        cluster.execute("ALTER TABLE parcel SET SHARDED");
         for (int copiedStep : copiedSteps) {
             assertThat(cluster.queryRows(
                             "SELECT id, status, s.history FROM w.saved_%d s JOIN parcel USING (id, status) ORDER BY 1"

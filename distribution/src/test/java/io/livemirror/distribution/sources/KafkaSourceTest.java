@@ -181,6 +181,9 @@ class KafkaSourceTest extends KafkaTestBase {
             assertRefused("empty_parent", "excluded_tables");
             assertRefused("labeled", "label was renamed");
             // The source has both tables, so a_own is not a new name of z_shared.
+            assertThatThrownBy(() -> queryMirror("SELECT count(*) FROM a_own, z_shared"))
+                    .hasMessageContaining("z_shared SET REFERENCE SOURCE");
+            cluster.execute("ALTER TABLE z_shared SET SHARDED");
             assertThat(queryMirror("SELECT count(*) FROM a_own, z_shared")).containsExactly("2");
             assertThat(compareSource(shard).stdout()).contains("public.bounded: 1 of 65536 key buckets differ");
 

@@ -173,7 +173,10 @@ class MysqlDdlTest extends SourceTestBase {
     void cutOverToAnUnmirroredTableAwaitsItsConfirmation() throws Exception {
         mirrorTable("CREATE TABLE t (id int PRIMARY KEY, body text)", "INSERT INTO t VALUES (1, 'public')");
         cluster.execute("CREATE ROLE cut_over_reader; GRANT SELECT ON t TO cut_over_reader");
-        shard.execute("CREATE TABLE _t_gho LIKE t", "INSERT INTO _t_gho VALUES (1, 'secret')", "RENAME TABLE t TO _t_del, _t_gho TO t");
+        shard.execute(
+                "CREATE TABLE _t_gho LIKE t",
+                "INSERT INTO _t_gho VALUES (1, 'secret')",
+                "RENAME TABLE t TO _t_del, _t_gho TO t");
         assertEqualAfterLoad(shard, "SELECT * FROM t");
 
         String query = "SET ROLE cut_over_reader; TABLE t";

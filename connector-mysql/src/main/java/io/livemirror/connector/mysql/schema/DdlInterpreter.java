@@ -62,7 +62,8 @@ public final class DdlInterpreter {
         return new Result(
                 new DatabaseSchema(
                         interpreter.tables,
-                        interpreter.pendingNames, interpreter.nextTableId,
+                        interpreter.pendingNames,
+                        interpreter.nextTableId,
                         interpreter.workTableNames,
                         schema.maxUnmatchedNumbers()),
                 interpreter.affectedNames,
@@ -165,7 +166,11 @@ public final class DdlInterpreter {
         if (alteration != null) {
             tables.put(name, alteration.buildTable());
         }
-        if (alteration == null || alteration.isUnknown() || isExchange || pendingNames.contains(name)) {
+        if (alteration == null
+                || alteration.isUnknown()
+                || isExchange
+                || pendingNames.contains(name)
+                || SqlTokens.hasAmbiguousStrings(statement.sql(), statement.mode())) {
             markUnknown(name);
         }
         moveTable(name, newName);

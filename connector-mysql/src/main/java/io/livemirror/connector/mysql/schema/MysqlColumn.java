@@ -1,5 +1,6 @@
 package io.livemirror.connector.mysql.schema;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.connector.runtime.table.PublishedColumn;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param missingValue see {@link PublishedColumn#missingValue}
  * @param characterSetName null if the type has none, or if it is unknown; see {@link MysqlTable#characterSetName}
  * @param wasConvertedInUtc whether a session in UTC has changed it from DATETIME to TIMESTAMP since the last reading
+ * @param lacksVirtualEscapes whether a reading of this session has shown that it is stored, or that its expression has no escape sequence;
+ *     set only with {@code dependsOnSession}
  */
 public record MysqlColumn(
         int number,
@@ -25,7 +28,8 @@ public record MysqlColumn(
         boolean dependsOnSession,
         @Nullable String missingValue,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String characterSetName,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wasConvertedInUtc) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wasConvertedInUtc,
+        @JsonIgnore boolean lacksVirtualEscapes) {
     MysqlColumn(
             int number,
             String name,
@@ -48,6 +52,7 @@ public record MysqlColumn(
                 dependsOnSession,
                 missingValue,
                 characterSetName,
+                false,
                 false);
     }
 
@@ -63,7 +68,8 @@ public record MysqlColumn(
                 dependsOnSession,
                 missingValue,
                 characterSetName,
-                true);
+                true,
+                lacksVirtualEscapes);
     }
 
     MysqlColumn withName(String newName) {
@@ -77,7 +83,9 @@ public record MysqlColumn(
                 isGenerated,
                 dependsOnSession,
                 missingValue,
-                characterSetName);
+                characterSetName,
+                false,
+                lacksVirtualEscapes);
     }
 
     MysqlColumn withIdentity(int newNumber, @Nullable String newMissingValue) {
@@ -91,10 +99,12 @@ public record MysqlColumn(
                 isGenerated,
                 dependsOnSession,
                 newMissingValue,
-                characterSetName);
+                characterSetName,
+                false,
+                lacksVirtualEscapes);
     }
 
-    MysqlColumn withSessionDependency() {
+    MysqlColumn withSessionDependency(boolean hasVirtualEscapes) {
         return new MysqlColumn(
                 number,
                 name,
@@ -105,7 +115,9 @@ public record MysqlColumn(
                 isGenerated,
                 true,
                 missingValue,
-                characterSetName);
+                characterSetName,
+                false,
+                !hasVirtualEscapes);
     }
 
     PublishedColumn toPublishedColumn() {

@@ -132,7 +132,16 @@ public record MysqlTable(
     }
 
     MysqlTable withId(int newId) {
-        return new MysqlTable(newId, name, columns, keyNames, problem, maxColumnNumber, reloadCount, characterSetName, descendingKeyIndexes);
+        return new MysqlTable(
+                newId,
+                name,
+                columns,
+                keyNames,
+                problem,
+                maxColumnNumber,
+                reloadCount,
+                characterSetName,
+                descendingKeyIndexes);
     }
 
     MysqlTable withReload() {

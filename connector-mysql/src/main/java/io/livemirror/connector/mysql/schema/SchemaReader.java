@@ -95,7 +95,10 @@ public final class SchemaReader {
                             "has virtual column \"%s\", whose value depends on each session's time zone; make it STORED, or add the table to excluded_tables"
                                     .formatted(column.name());
                 } else if (column.isGenerated() && expression.dependsOnSession()) {
-                    parsedColumns.set(index, column.withSessionDependency());
+                    parsedColumns.set(
+                            index,
+                            column.withSessionDependency(
+                                    row.get(7).equals("1") && row.get(6).contains(GenerationExpression.ESCAPE_MARKER)));
                 }
             }
             String characterSetName =

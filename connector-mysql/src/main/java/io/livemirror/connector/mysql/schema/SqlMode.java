@@ -16,6 +16,10 @@ public record SqlMode(long bits) {
         return (bits & NO_BACKSLASH_ESCAPES) == 0;
     }
 
+    SqlMode withOtherEscapes() {
+        return new SqlMode(bits ^ NO_BACKSLASH_ESCAPES);
+    }
+
     boolean padsCharValues() {
         return (bits & PAD_CHAR_TO_FULL_LENGTH) != 0;
     }

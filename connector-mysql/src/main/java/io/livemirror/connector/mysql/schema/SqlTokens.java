@@ -82,6 +82,26 @@ final class SqlTokens {
         return new SqlTokens(tokens);
     }
 
+    /**
+     * The server parses a prepared statement under the sql_mode of PREPARE, and logs that of EXECUTE. Returns whether {@code sql} can be
+     * valid, with other boundaries of its strings, if NO_BACKSLASH_ESCAPES is the opposite of that in {@code mode}.
+     */
+    static boolean hasAmbiguousStrings(String sql, SqlMode mode) {
+        if (sql.indexOf('\\') < 0) {
+            return false;
+        }
+        // An unterminated string includes the last token.
+        String marked = sql + "\n END";
+        List<String> other = parse(marked, mode.withOtherEscapes()).listKeywords();
+        return other.getLast().equals("END")
+                && !other.contains("\\")
+                && !other.equals(parse(marked, mode).listKeywords());
+    }
+
+    private List<String> listKeywords() {
+        return tokens.stream().map(Token::getKeyword).toList();
+    }
+
     boolean isAtEnd() {
         return index >= tokens.size();
     }

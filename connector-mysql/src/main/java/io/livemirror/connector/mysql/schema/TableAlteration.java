@@ -250,11 +250,13 @@ final class TableAlteration {
 
     /**
      * With any algorithm, the server parses the stored generation expressions under the statement's sql_mode and stores the result.
-     * NO_BACKSLASH_ESCAPES turns their escape sequences into plain characters, which changes a virtual column at once.
+     * NO_BACKSLASH_ESCAPES turns their escape sequences into plain characters, which changes a virtual column at once. That also
+     * happens under another mode, if the server has cached the table since a statement under that one.
      */
     private boolean mayRewriteExpressions() {
-        return !statement.mode().hasBackslashEscapes()
-                && table.columns().stream().anyMatch(MysqlColumn::dependsOnSession);
+        return table.columns().stream()
+                .anyMatch(column -> column.dependsOnSession()
+                        && !(statement.mode().hasBackslashEscapes() && column.lacksVirtualEscapes()));
     }
 
     private boolean hasUnsignedKey() {

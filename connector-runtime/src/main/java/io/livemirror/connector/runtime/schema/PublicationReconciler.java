@@ -102,7 +102,7 @@ public final class PublicationReconciler {
     private final RemovedTables removedTables;
     private final boolean hasSameSources;
     private final Set<String> workTableNames;
-    private final Map<Integer, TableMapping> mappingsByOid = new HashMap<>();
+    private final Map<Integer, TableMapping> mappingsByOid;
     private final Map<Integer, Integer> tableIdsByOid = new HashMap<>();
     private final Set<Integer> claimedTableIds = new HashSet<>();
 
@@ -119,9 +119,7 @@ public final class PublicationReconciler {
         workTableNames = input.publication.listWorkTableNames();
         hasSameSources =
                 input.previousCatalog != null && input.previousCatalog.sources().equals(base.sources());
-        input.mappings.values().stream()
-                .sorted(Comparator.comparing(mapping -> !isUnpublished(mapping)))
-                .forEach(mapping -> mappingsByOid.put(mapping.source().oid(), mapping));
+        mappingsByOid = TableMapping.mapByOid(input.mappings.values());
     }
 
     /** Returns the results by the tables' names on the source. The source must remove its rows of any other mirrored table. */

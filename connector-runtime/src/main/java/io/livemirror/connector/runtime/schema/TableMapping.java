@@ -110,6 +110,14 @@ public record TableMapping(
                 table, 0, Map.of(), List.of(), 0, false, problem, Set.of(), List.of(), List.of(), false, 0);
     }
 
+    /** A renamed table's former name can keep an unpublished mapping with its OID, to which the published one is preferred. */
+    public static Map<Integer, TableMapping> mapByOid(Collection<TableMapping> mappings) {
+        Map<Integer, TableMapping> mappingsByOid = new HashMap<>();
+        mappings.forEach(mapping -> mappingsByOid.put(mapping.source.oid(), mapping));
+        mappingsByOid.putAll(mapPublishedByOid(mappings));
+        return mappingsByOid;
+    }
+
     /** Omits the unpublished {@code mappings}. That of a renamed table's former name has the table's OID, and an outdated definition. */
     public static Map<Integer, TableMapping> mapPublishedByOid(Collection<TableMapping> mappings) {
         Map<Integer, TableMapping> mappingsByOid = new HashMap<>();

@@ -94,10 +94,15 @@ final class UnprovenTables {
 
     /** Returns whether a source without mappings has had tables. A new one has bindings too, if it repeats its first reading. */
     private boolean hasLostState() {
-        SourceOrigin source = Objects.requireNonNull(base.sources().get(input.sourceId())).origin();
-        return source != null && base.bindings().origins().entrySet().stream()
-                .anyMatch(entry -> entry.getValue().findBinding(input.sourceId()) != null
-                        && (source.generation() > 0 || base.bindings().getReplacingOids(entry.getKey()).containsKey(input.sourceId())));
+        SourceOrigin source =
+                Objects.requireNonNull(base.sources().get(input.sourceId())).origin();
+        return source != null
+                && base.bindings().origins().entrySet().stream()
+                        .anyMatch(entry -> entry.getValue().findBinding(input.sourceId()) != null
+                                && (source.generation() > 0
+                                        || base.bindings()
+                                                .getReplacingOids(entry.getKey())
+                                                .containsKey(input.sourceId())));
     }
 
     /** {@code results} are those of the edit that {@code editor} has. */
@@ -152,7 +157,11 @@ final class UnprovenTables {
         }
         // As for a new source, views match the columns of another PostgreSQL database by name; see UnprovenColumns.
         boolean isOtherDatabase = hasLostAllOids && input.publication().findDatabaseOids() != null;
-        return (!isOtherDatabase && GrantRevoker.addDependentViews(catalog, Set.of(tableId)).size() > 1) || hasRestrictedReader(catalog, tableId, role -> canReadFormerTables(role.id()))
+        return (!isOtherDatabase
+                                && GrantRevoker.addDependentViews(catalog, Set.of(tableId))
+                                                .size()
+                                        > 1)
+                        || hasRestrictedReader(catalog, tableId, role -> canReadFormerTables(role.id()))
                 ? Refusal.ROLES_AND_VIEWS
                 : null;
     }

@@ -249,9 +249,8 @@ public final class FollowedTables {
 
     public Map<Integer, PublishedTable> getSourceTablesByOid() {
         Map<Integer, PublishedTable> sourceTables = new HashMap<>();
-        tablesByName
-                .values()
-                .forEach(table -> sourceTables.put(table.mapping.source().oid(), table.mapping.source()));
+        TableMapping.mapByOid(getMappings().values())
+                .forEach((oid, mapping) -> sourceTables.put(oid, mapping.source()));
         return sourceTables;
     }
 

@@ -104,9 +104,12 @@ public final class SourceReload {
                 new TreeMap<>(context.catalogs().getCatalog().tables());
         mappings.values().forEach(mapping -> tables.remove(mapping.tableId()));
         // Nothing proves that the next table of such a name is the same one.
-        context.catalogs().update(editor -> tables.keySet().stream()
-                .filter(tableId -> editor.getBindings().getOrigin(tableId).findBinding(context.sourceId()) != null)
-                .forEach(tableId -> editor.setBindings(editor.getBindings().withReplacement(tableId, context.sourceId(), 0))));
+        context.catalogs()
+                .update(editor -> tables.keySet().stream()
+                        .filter(tableId ->
+                                editor.getBindings().getOrigin(tableId).findBinding(context.sourceId()) != null)
+                        .forEach(tableId -> editor.setBindings(
+                                editor.getBindings().withReplacement(tableId, context.sourceId(), 0))));
         for (TableDefinition table : tables.values()) {
             log.getTransaction().beginLoad(table.schema());
             log.getTransaction().endLoad(table.schema());

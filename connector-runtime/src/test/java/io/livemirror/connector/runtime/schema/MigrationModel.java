@@ -159,7 +159,7 @@ final class MigrationModel {
         boolean hasOids;
 
         private final Map<Integer, Integer> reloadCounts = new HashMap<>();
-        private Map<String, TableMapping> mappings = Map.of();
+        Map<String, TableMapping> mappings = Map.of();
         private final Set<Integer> vanishedOids = new HashSet<>();
         private int nextOid = 16384;
 
