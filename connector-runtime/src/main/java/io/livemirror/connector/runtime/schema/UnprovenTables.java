@@ -62,9 +62,12 @@ final class UnprovenTables {
         this.input = input;
         this.base = base;
         this.removedTables = removedTables;
+        // A Kafka source keeps the OIDs that a reload has given its tables.
+        Set<Integer> presentOids = AffectedTables.mapTablesByOid(input.publication()).keySet();
+        Predicate<TableMapping> hasLostOid = mapping -> mapping.hasDiscardedOid() && !presentOids.contains(mapping.source().oid());
         for (TableMapping mapping : input.mappings().values()) {
             int tableId = TableReplacement.findCurrentId(base, mapping.tableId());
-            if (!mapping.hasDiscardedOid() && (tableId != 0 || mapping.problem() == null)) {
+            if (!hasLostOid.test(mapping) && (tableId != 0 || mapping.problem() == null)) {
                 Arrays.stream(mapping.source().listRelationOids())
                         .forEach(oid ->
                                 formerTableIds.merge(oid, tableId, (first, second) -> first == 0 ? second : first));
@@ -74,8 +77,7 @@ final class UnprovenTables {
                 excludedColumnNames.addAll(base.bindings().getOrigin(tableId).excludedColumnNames());
                 usedNames.add(mapping.source().formatName());
                 usedNames.addAll(base.bindings().getOrigin(tableId).formerNames());
-                if (mapping.hasDiscardedOid()
-                        || input.vanishedOids().contains(mapping.source().oid())) {
+                if (hasLostOid.test(mapping) || input.vanishedOids().contains(mapping.source().oid())) {
                     vanishedTableIds.add(tableId);
                     vanishedNames.add(mapping.source().formatName());
                 }
@@ -83,7 +85,7 @@ final class UnprovenTables {
         }
         hasLostAllOids = input.mappings().isEmpty()
                 ? hasLostState()
-                : input.mappings().values().stream().allMatch(TableMapping::hasDiscardedOid);
+                : input.mappings().values().stream().allMatch(hasLostOid);
     }
 
     /** Returns the problem that release 0.6.0 has saved in {@code previous}, until RELOAD TABLE, or null. */

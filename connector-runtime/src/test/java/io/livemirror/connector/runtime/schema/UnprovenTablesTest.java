@@ -61,6 +61,17 @@ class UnprovenTablesTest {
     }
 
     @Test
+    void confirmationStaysIfTheConnectorKeepsTheOidsOfAReload() {
+        createReader("t");
+        Shard shard = model.shards.getFirst();
+        shard.tables.putAll(Map.of("t", new MigrationModel.Table(1), "u", new MigrationModel.Table(2)));
+        shard.runLostMigration("t.+note");
+        editOrigin("t", origin -> origin.refusals.clear());
+        shard.runMigration("t.+size");
+        assertThat(getRefusals("t")).isEmpty();
+    }
+
+    @Test
     void refusalFollowsTheRowsToAnotherMirroredTable() {
         createReader("t u");
         model.shards.getFirst().runMigration("t=t -u;t>u");
