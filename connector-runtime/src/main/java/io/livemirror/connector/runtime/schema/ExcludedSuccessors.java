@@ -27,14 +27,14 @@ final class ExcludedSuccessors {
         Set<String> names = new HashSet<>(origin.excludedTables());
         for (String name : origin.excludedTables()) {
             TableMapping excluded = input.mappings().get(name);
-            if (excluded == null || excluded.hasDiscardedOid()) {
+            if (excluded == null) {
                 continue;
             }
             PublishedTable former = excluded.source();
             input.publication().tables().stream()
                     .filter(table -> table.oid() == former.oid()
                             ? !replacesMirroredTable(input, catalog, name, table)
-                            : former.isPartitioned() && hasMember(former, table) && !fillsMirroredTable(input, table))
+                            : !excluded.hasDiscardedOid() && former.isPartitioned() && hasMember(former, table) && !fillsMirroredTable(input, table))
                     .forEach(table -> names.add(table.formatName()));
         }
         for (PublishedTable table : input.publication().tables()) {

@@ -72,6 +72,15 @@ class UnprovenTablesTest {
     }
 
     @Test
+    void exclusionFollowsARenameIfTheConnectorKeepsTheOidsOfAReload() {
+        Shard shard = model.shards.getFirst();
+        shard.excludeTable("u");
+        shard.tables.putAll(Map.of("t", new MigrationModel.Table(1), "u", new MigrationModel.Table(2)));
+        shard.runLostMigration("t.+note u>v");
+        assertThat(model.findTable("v")).isNull();
+    }
+
+    @Test
     void refusalFollowsTheRowsToAnotherMirroredTable() {
         createReader("t u");
         model.shards.getFirst().runMigration("t=t -u;t>u");
