@@ -65,6 +65,7 @@ class NamedSnapshotTest {
                                     "SELECT name, state, retained_bytes > 0, error FROM system.snapshots ORDER BY snapshot_timestamp"))
                     .containsExactly("first|ready|t|null", "second|ready|t|null", "later|pending|f|null"));
             checkSnapshots(cluster);
+            cluster.execute("ALTER TABLE t SET SHARDED");
             try (Connection ana = cluster.connect(3)) {
                 Sql.execute(ana, "SET ROLE ana; SET snapshot_name = second; CREATE TEMP TABLE saved AS TABLE v");
                 assertThat(Sql.queryRows(ana, "SELECT * FROM v, saved")).containsExactly("500|500");

@@ -34,7 +34,10 @@ final class ExcludedSuccessors {
             input.publication().tables().stream()
                     .filter(table -> table.oid() == former.oid()
                             ? !replacesMirroredTable(input, catalog, name, table)
-                            : !excluded.hasDiscardedOid() && former.isPartitioned() && hasMember(former, table) && !fillsMirroredTable(input, table))
+                            : !excluded.hasDiscardedOid()
+                                    && former.isPartitioned()
+                                    && hasMember(former, table)
+                                    && !fillsMirroredTable(input, table))
                     .forEach(table -> names.add(table.formatName()));
         }
         for (PublishedTable table : input.publication().tables()) {

@@ -63,8 +63,10 @@ final class UnprovenTables {
         this.base = base;
         this.removedTables = removedTables;
         // A Kafka source keeps the OIDs that a reload has given its tables.
-        Set<Integer> presentOids = AffectedTables.mapTablesByOid(input.publication()).keySet();
-        Predicate<TableMapping> hasLostOid = mapping -> mapping.hasDiscardedOid() && !presentOids.contains(mapping.source().oid());
+        Set<Integer> presentOids =
+                AffectedTables.mapTablesByOid(input.publication()).keySet();
+        Predicate<TableMapping> hasLostOid = mapping -> mapping.hasDiscardedOid()
+                && !presentOids.contains(mapping.source().oid());
         for (TableMapping mapping : input.mappings().values()) {
             int tableId = TableReplacement.findCurrentId(base, mapping.tableId());
             if (!hasLostOid.test(mapping) && (tableId != 0 || mapping.problem() == null)) {
@@ -77,7 +79,8 @@ final class UnprovenTables {
                 excludedColumnNames.addAll(base.bindings().getOrigin(tableId).excludedColumnNames());
                 usedNames.add(mapping.source().formatName());
                 usedNames.addAll(base.bindings().getOrigin(tableId).formerNames());
-                if (hasLostOid.test(mapping) || input.vanishedOids().contains(mapping.source().oid())) {
+                if (hasLostOid.test(mapping)
+                        || input.vanishedOids().contains(mapping.source().oid())) {
                     vanishedTableIds.add(tableId);
                     vanishedNames.add(mapping.source().formatName());
                 }
