@@ -27,26 +27,29 @@ final class BatchCadence {
     private final RandomGenerator random;
     private double intervalFraction = 1;
     private long lastBatchMicros;
+    private long lastBatchWallMillis;
     private boolean wasLastBatchSmall;
 
     BatchCadence(RandomGenerator random) {
         this.random = random;
     }
 
-    void recordBatch(long nowMicros, int byteCount) {
+    void recordBatch(long nowMicros, long wallMillis, int byteCount) {
         long intervalMicros = Math.clamp(nowMicros - lastBatchMicros, LARGE_BATCH_MICROS, MAX_INTERVAL_MICROS);
         wasLastBatchSmall = byteCount < LARGE_BATCH_BYTES * intervalMicros / LARGE_BATCH_MICROS;
         lastBatchMicros = nowMicros;
+        lastBatchWallMillis = wallMillis;
         intervalFraction = Math.min(1, random.nextDouble() * SHORTENING_PERIOD);
     }
 
-    /** {@code requestedMicros} is the interval that the nodes ask for. */
-    boolean isBatchDue(long nowMicros, long requestedMicros, int unsavedBatchCount) {
-
+    boolean isBatchDue(long nowMicros, long wallMillis, BatchPacing pacing, int unsavedBatchCount) {
         long queueMicros =
                 unsavedBatchCount < MAX_UNSAVED_BATCH_COUNT ? 0 : unsavedBatchCount * MICROS_PER_UNSAVED_BATCH;
         long intervalMicros =
-                Math.min(Math.max((long) (requestedMicros * intervalFraction), queueMicros), MAX_INTERVAL_MICROS);
-        return !wasLastBatchSmall || nowMicros - lastBatchMicros >= intervalMicros;
+                Math.min(Math.max((long) (pacing.intervalMicros() * intervalFraction), queueMicros), MAX_INTERVAL_MICROS);
+        // A longer interval already exceeds the period, and its sources should not send in bursts.
+        boolean isInSamePeriod = pacing.periodMillis() * 1_000L > pacing.intervalMicros()
+                && wallMillis / pacing.periodMillis() == lastBatchWallMillis / pacing.periodMillis();
+        return !wasLastBatchSmall || (nowMicros - lastBatchMicros >= intervalMicros && !isInSamePeriod);
     }
 }

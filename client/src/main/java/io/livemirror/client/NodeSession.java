@@ -34,7 +34,7 @@ final class NodeSession implements Connector.ConnectionListener {
     private long nextConnectMicros = Long.MIN_VALUE;
     private long clockOffsetMicros;
     private long keepAliveMicros;
-    private long batchIntervalMicros;
+    private BatchPacing batchPacing = BatchPacing.NONE;
 
     NodeSession(int nodeId, SenderLoop loop) {
         this.nodeId = nodeId;
@@ -68,8 +68,11 @@ final class NodeSession implements Connector.ConnectionListener {
         return channel != null && channel.isWritable();
     }
 
-    long getBatchIntervalMicros() {
-        return channel == null ? 0 : batchIntervalMicros;
+    /** Adds the node's request to {@code requests} while it is connected. */
+    void addBatchPacing(List<BatchPacing> requests) {
+        if (channel != null) {
+            requests.add(batchPacing);
+        }
     }
 
     void flushMessages() {
@@ -121,6 +124,7 @@ final class NodeSession implements Connector.ConnectionListener {
         if (nextConnectMicros == Long.MAX_VALUE) {
             nextConnectMicros = loop.getMicros() + RECONNECT_DELAY_MICROS;
         }
+        loop.invalidateBatchPacing();
         loop.setLastConnectionError(cause);
     }
 
@@ -136,7 +140,8 @@ final class NodeSession implements Connector.ConnectionListener {
                 channel == null ? Long.MIN_VALUE : clockOffsetMicros - (nowMicros - keepAliveMicros) / DRIFT_DIVISOR;
         clockOffsetMicros = Math.max(decayedMicros, keepAlive.nodeMicros() - nowMicros);
         keepAliveMicros = nowMicros;
-        batchIntervalMicros = keepAlive.batchIntervalMicros();
+        batchPacing = new BatchPacing(keepAlive.batchIntervalMicros(), keepAlive.batchPeriodMillis());
+        loop.invalidateBatchPacing();
         if (channel == null) {
             channel = connection;
             connection.config().setWriteBufferWaterMark(QUEUE_LIMITS);

@@ -38,7 +38,8 @@ final class SenderLoop implements SenderNetwork {
     private final AtomicBoolean isRunScheduled = new AtomicBoolean();
     private final Int2IntCounterMap connectionCounts = new Int2IntCounterMap(0);
 
-    private volatile long batchIntervalMicros;
+    private volatile BatchPacing batchPacing = BatchPacing.NONE;
+    private boolean isPacingOutdated;
     private volatile boolean isClosed;
     private @Nullable String incarnationId;
     private DescribedHistory history = DescribedHistory.EMPTY;
@@ -132,9 +133,12 @@ final class SenderLoop implements SenderNetwork {
         }
     }
 
-    /** Returns the longest interval between a source's batches that a node asks for. */
-    long getBatchIntervalMicros() {
-        return batchIntervalMicros;
+    BatchPacing getBatchPacing() {
+        return batchPacing;
+    }
+
+    void invalidateBatchPacing() {
+        isPacingOutdated = true;
     }
 
     void removeSender(long senderId, SourceSender sender) {
@@ -207,11 +211,12 @@ final class SenderLoop implements SenderNetwork {
         for (int remaining = scheduledSenders.size(); remaining > 0; remaining--) {
             scheduledSenders.remove().advanceSending();
         }
-        long intervalMicros = 0;
-        for (NodeSession session : sessions.values()) {
-            intervalMicros = Math.max(intervalMicros, session.getBatchIntervalMicros());
-            session.flushMessages();
+        sessions.values().forEach(NodeSession::flushMessages);
+        if (isPacingOutdated) {
+            isPacingOutdated = false;
+            List<BatchPacing> requests = new ArrayList<>();
+            sessions.values().forEach(session -> session.addBatchPacing(requests));
+            batchPacing = BatchPacing.combineRequests(requests);
         }
-        batchIntervalMicros = intervalMicros;
     }
 }

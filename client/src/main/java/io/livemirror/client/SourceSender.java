@@ -109,7 +109,7 @@ final class SourceSender implements EpochSender.Listener {
     }
 
     synchronized boolean isBatchDue() {
-        return cadence.isBatchDue(loop.getMicros(), loop.getBatchIntervalMicros(), sender.getUnsavedBatchCount());
+        return cadence.isBatchDue(loop.getMicros(), System.currentTimeMillis(), loop.getBatchPacing(), sender.getUnsavedBatchCount());
     }
 
     void enqueueBatch(BatchHeader header, byte[] encodedBatch) {
@@ -118,7 +118,7 @@ final class SourceSender implements EpochSender.Listener {
             synchronized (this) {
                 waitUntil(this::isWritable, NO_TIMEOUT);
                 sender.addBatch(header.getLastSequence(), part, createdMicros);
-                cadence.recordBatch(loop.getMicros(), encodedBatch.length);
+                cadence.recordBatch(loop.getMicros(), System.currentTimeMillis(), encodedBatch.length);
                 scheduleSending();
             }
         }

@@ -36,7 +36,7 @@ public final class SourceWriter extends ChangeBatchBuilder implements AutoClosea
 
     /**
      * Returns false if a periodic {@link #heartbeat} should be skipped, so that its changes share the next one's batch: while
-     * several batches are unsaved, or the nodes have many sources. It is true 27 ms after the last batch at the latest, or 250 ms
+     * several batches are unsaved, or the nodes have many sources or few idle cores. It is true 27 ms after the last batch at the latest, or 250 ms
      * while the cluster is behind.
      */
     public boolean isHeartbeatDue() {

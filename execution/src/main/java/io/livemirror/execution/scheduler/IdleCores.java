@@ -42,12 +42,12 @@ public final class IdleCores {
                 .toList();
     }
 
-    int getCoreCount() {
+    public int getCoreCount() {
         return coreCount;
     }
 
     /** Returns the mean number of idle cores since the last call, or all cores if the OS does not report it. */
-    double measureIdleCores(long elapsedNanos) {
+    public double measureIdleCores(long elapsedNanos) {
         if (cpuNames.isEmpty()) {
             return coreCount;
         }

@@ -125,10 +125,12 @@ public sealed interface IngestMessage {
      * Tells a client every 100 ms that the node is running, and gives the node's monotonic clock.
      *
      * @param batchIntervalMicros the time between two small batches of one source that the node can afford. Release 0.6.0 sends none.
+     * @param batchPeriodMillis unless 0, asks for at most one small batch of each source in each such period of the wall clock
      */
     record KeepAlive(
             long nodeMicros,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long batchIntervalMicros) implements IngestMessage {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long batchIntervalMicros,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) int batchPeriodMillis) implements IngestMessage {}
 
     /**
      * The first SCRAM-SHA-256 message of each side. A client that has a password and no TLS exchanges these before its

@@ -48,7 +48,7 @@ class IngestCodecTest {
     @Test
     void clientOfAnEarlierReleaseGetsNoChecksums() {
         sendRequest(false, "shard_1");
-        byte[] encoded = encodeMessage(server, new IngestMessage.KeepAlive(1, 0));
+        byte[] encoded = encodeMessage(server, new IngestMessage.KeepAlive(1, 0, 0));
 
         assertThat(new String(encoded, ISO_8859_1)).isEqualTo("\4\0\0\0\20{\"nodeMicros\":1}");
         decodeMessage(client, encoded);

@@ -62,6 +62,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
     private final Authenticator authenticator;
     private final SqlService sql;
     private final SourceHost host;
+    private final BatchPeriod batchPeriod;
     private @Nullable SessionLink link;
     private Map<Integer, NodeDefinition> announcedNodes = Map.of();
     private int announcedFeatureLevel;
@@ -77,7 +78,8 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             CatalogService catalogs,
             Authenticator authenticator,
             SqlService sql,
-            SourceHost host) {
+            SourceHost host,
+ BatchPeriod batchPeriod) {
         this.socket = socket;
         this.gate = gate;
         this.codec = codec;
@@ -85,6 +87,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
         this.authenticator = authenticator;
         this.sql = sql;
         this.host = host;
+        this.batchPeriod = batchPeriod;
     }
 
     @Override
@@ -361,7 +364,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             var _ = socket.write(createDirectory(catalog, 0));
         }
         var _ = socket.writeAndFlush(
-                new IngestMessage.KeepAlive(host.getSteadyMicros(), host.getBatchIntervalMicros()));
+                new IngestMessage.KeepAlive(host.getSteadyMicros(), host.getBatchIntervalMicros(), batchPeriod.getMillis()));
     }
 
     private static String formatAddress(NodeDefinition node) {

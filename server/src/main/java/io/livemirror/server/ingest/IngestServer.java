@@ -3,6 +3,7 @@ package io.livemirror.server.ingest;
 import io.livemirror.catalog.CatalogService;
 import io.livemirror.cluster.source.host.SourceHost;
 import io.livemirror.core.memory.HeapShare;
+import io.livemirror.execution.scheduler.IdleCores;
 import io.livemirror.protocol.ingest.IngestCodec;
 import io.livemirror.protocol.transport.EventLoops;
 import io.livemirror.protocol.transport.Listeners;
@@ -12,11 +13,19 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for ingest clients. Its threads also validate their batches. */
 public final class IngestServer implements AutoCloseable {
     private final EventLoopGroup eventLoops;
+    private final BatchPeriod batchPeriod = new BatchPeriod();
+    private final IdleCores idleCores = new IdleCores();
+    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("idle-core-sampler").daemon().factory());
+    private long sampleNanos = System.nanoTime();
 
     public IngestServer(
             InetSocketAddress address,
@@ -34,12 +43,20 @@ public final class IngestServer implements AutoCloseable {
             FrameGate gate = new FrameGate(socket, frameMemory);
             socket.pipeline()
                     .addLast(
-                            gate, codec, new IngestConnection(socket, gate, codec, catalogs, authenticator, sql, host));
+                            gate, codec, new IngestConnection(socket, gate, codec, catalogs, authenticator, sql, host, batchPeriod));
         });
+        var _ = sampler.scheduleWithFixedDelay(this::sampleIdleCores, 0, BatchPeriod.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
     public void close() {
+        sampler.close();
         EventLoops.stop(eventLoops);
+    }
+
+    private void sampleIdleCores() {
+        long elapsedNanos = Math.max(1, System.nanoTime() - sampleNanos);
+        sampleNanos += elapsedNanos;
+        batchPeriod.addSample(idleCores.measureIdleCores(elapsedNanos) / idleCores.getCoreCount());
     }
 }
