@@ -49,7 +49,11 @@ public final class ReplicatedLog implements Closeable {
     private final Queue<RaftGroup> changedGroups = new ArrayDeque<>();
     private final WriteAheadLog.Listener walListener = new DurabilityListener();
     private final CatchUpWindows catchUpWindows = new CatchUpWindows();
-    private final TickSlots tickSlots = new TickSlots();
+    private final TickSlots<RaftGroup> tickSlots = new TickSlots<>(RaftGroup::getGroupId, group -> {
+        if (!group.isDropped()) {
+            group.tick();
+        }
+    });
     private final IntHashSet refusingPeerIds = new IntHashSet();
 
     private final TransferSchedule transferSchedule;
