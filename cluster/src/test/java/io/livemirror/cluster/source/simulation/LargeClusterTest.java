@@ -21,12 +21,11 @@ class LargeClusterTest {
 
     private static final List<Integer> SECOND_AGGREGATOR_IDS = List.of(5, 7);
 
-    /** At feature level 4, aggregators start at 7 nodes, which keeps these simulations small. */
-    private int featureLevel = 4;
+    /** Aggregators start at 13 nodes, or at 7 at feature level 4. */
+    private int featureLevel = 5;
 
     @Test
     void gatewayLearnsAWatermarkInOneHopWhileAThirdOfTheNodesIsPaused() {
-        featureLevel = 5;
         try (SimulatedCluster cluster = startCluster(12, 1, _ -> 0, _ -> false)) {
             cluster.network.minimumDelayNanos = 1_500_000;
             cluster.network.maximumDelayNanos = 100_000;
@@ -42,6 +41,7 @@ class LargeClusterTest {
 
     @Test
     void reportsContinueWhileTheFeatureLevelRises() {
+        featureLevel = 4;
         try (SimulatedCluster cluster = startCluster(12, 5, _ -> 0, _ -> false)) {
             cluster.raiseFeatureLevel();
 
@@ -50,7 +50,7 @@ class LargeClusterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 1, 0", "4, 1, 1", "4, 5, 0", "4, 5, 1", "4, 5, 2", "5, 1, 0"})
+    @CsvSource({"5, 1, 0", "5, 1, 1", "5, 5, 0", "5, 5, 1", "5, 5, 2", "4, 1, 0"})
     void lossOfAZoneStopsNoSource(int level, int consecutiveIdCount, int lostZone) {
         featureLevel = level;
         IntFunction<Integer> zones = nodeId -> (nodeId - 1) / consecutiveIdCount % 3;
@@ -64,7 +64,6 @@ class LargeClusterTest {
 
     @Test
     void reportWaitsForNoTickAtAnAggregator() {
-        featureLevel = 5;
         try (SimulatedCluster cluster = startCluster(36, 1, _ -> 0, _ -> false)) {
             cluster.network.maximumDelayNanos = Scheduler.MILLISECOND / 10;
             cluster.moveSource(cluster.senders.getFirst().sourceId, List.of(2, 3, 1));
@@ -121,8 +120,9 @@ class LargeClusterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 3", "12, 2"})
-    void gatewayOnlyNodesOnlySubscribe(int hostCount, int expectedNeighborCount) {
+    @CsvSource({"5, 3, 3", "5, 13, 2", "4, 12, 2"})
+    void gatewayOnlyNodesOnlySubscribe(int level, int hostCount, int expectedNeighborCount) {
+        featureLevel = level;
         int subscriberCount = 12;
         try (SimulatedCluster cluster =
                 startCluster(subscriberCount + hostCount, 1, _ -> 0, nodeId -> nodeId <= subscriberCount)) {

@@ -46,16 +46,21 @@ public final class Simulation {
         return runSeed(seed, Boolean.getBoolean("simulation.logPressure"));
     }
 
-    /** Uses a new thread, because a thread's scratch arrays of replay would keep earlier clusters on the heap. */
     static Summary runSeed(long seed, boolean hasLogPressure) {
-        return CompletableFuture.supplyAsync(() -> simulateCluster(seed, hasLogPressure), Thread.ofPlatform()::start)
+        return runSeed(seed, hasLogPressure, Long.getLong("simulation.sendIntervalMillis", 40));
+    }
+
+    /** Uses a new thread, because a thread's scratch arrays of replay would keep earlier clusters on the heap. */
+    static Summary runSeed(long seed, boolean hasLogPressure, long sendIntervalMillis) {
+        return CompletableFuture.supplyAsync(() -> simulateCluster(seed, hasLogPressure, sendIntervalMillis), Thread.ofPlatform()::start)
                 .join();
     }
 
-    private static Summary simulateCluster(long seed, boolean hasLogPressure) {
+    private static Summary simulateCluster(long seed, boolean hasLogPressure, long sendIntervalMillis) {
         try (SimulatedCluster cluster =
                 new SimulatedCluster(seed, NODE_COUNTS.get((int) (seed % NODE_COUNTS.size())))) {
             Scheduler scheduler = cluster.scheduler;
+            cluster.sendIntervalNanos = sendIntervalMillis * Scheduler.MILLISECOND;
             // Some runs start at the feature level of release 0.6.0.
             scheduler.schedule(
                     scheduler.drawChance(0.75) ? 0 : scheduler.random.nextLong(20 * Scheduler.SECOND),

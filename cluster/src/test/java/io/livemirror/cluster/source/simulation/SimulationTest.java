@@ -30,6 +30,13 @@ class SimulationTest {
         assertThat(Simulation.runSeed(seed, true).savedCount()).isPositive();
     }
 
+    /** Many batches then arrive between two ticks of a group, so faults meet a replica's short path. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 4, 5, 7, 9})
+    void frequentBatchesViolateNoInvariant(long seed) {
+        assertThat(Simulation.runSeed(seed, false, 4).savedCount()).isPositive();
+    }
+
     @Test
     void seedReproducesARun() {
         assertThat(runSeed(5)).isEqualTo(runSeed(5));
