@@ -24,10 +24,14 @@ final class BatchCadence {
 
     private static final long LARGE_BATCH_MICROS = 4_000;
 
+    /** A period saves a writer of such batches few packets, and would lengthen the replay of the source that is slowest already. */
+    private static final int MAX_PERIODIC_BATCH_BYTES = 48 << 10;
+
     private final RandomGenerator random;
     private double intervalFraction = 1;
     private long lastBatchMicros;
     private long lastBatchWallMillis;
+    private int lastBatchBytes;
     private boolean wasLastBatchSmall;
 
     BatchCadence(RandomGenerator random) {
@@ -39,6 +43,7 @@ final class BatchCadence {
         wasLastBatchSmall = byteCount < LARGE_BATCH_BYTES * intervalMicros / LARGE_BATCH_MICROS;
         lastBatchMicros = nowMicros;
         lastBatchWallMillis = wallMillis;
+        lastBatchBytes = byteCount;
         intervalFraction = Math.min(1, random.nextDouble() * SHORTENING_PERIOD);
     }
 
@@ -49,7 +54,8 @@ final class BatchCadence {
                 Math.min(Math.max((long) (pacing.intervalMicros() * intervalFraction), queueMicros), MAX_INTERVAL_MICROS);
         // A longer interval already exceeds the period, and its sources should not send in bursts.
         boolean isInSamePeriod = pacing.periodMillis() * 1_000L > pacing.intervalMicros()
+                && lastBatchBytes < MAX_PERIODIC_BATCH_BYTES
                 && wallMillis / pacing.periodMillis() == lastBatchWallMillis / pacing.periodMillis();
-        return !wasLastBatchSmall || (nowMicros - lastBatchMicros >= intervalMicros && !isInSamePeriod);
+        return !isInSamePeriod && (!wasLastBatchSmall || nowMicros - lastBatchMicros >= intervalMicros);
     }
 }

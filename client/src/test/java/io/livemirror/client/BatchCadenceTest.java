@@ -58,7 +58,7 @@ class BatchCadenceTest {
             boolean isDue = cadence.isBatchDue(1_000 * millis, wallOffsetMillis + millis, new BatchPacing(360, 8), 0);
             assertThat(isDue).as("at millis=%d", millis).isEqualTo(millis % 8 == 1);
             if (isDue) {
-                cadence.recordBatch(1_000 * millis, wallOffsetMillis + millis, 100);
+                cadence.recordBatch(1_000 * millis, wallOffsetMillis + millis, 40_000);
             }
         }
     }
@@ -76,7 +76,7 @@ class BatchCadenceTest {
 
     @Test
     void firstBatchAndBatchAfterALargeOneAreDueAtOnce() {
-        assertThat(cadence.isBatchDue(0, 0, new BatchPacing(200, 8), 0)).isTrue();
+        assertThat(cadence.isBatchDue(0, 8, new BatchPacing(200, 8), 0)).isTrue();
         cadence.recordBatch(0, 0, 1 << 20);
         assertThat(cadence.isBatchDue(0, 0, new BatchPacing(200, 8), 4)).isTrue();
     }
