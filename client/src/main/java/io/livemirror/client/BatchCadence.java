@@ -50,8 +50,8 @@ final class BatchCadence {
     boolean isBatchDue(long nowMicros, long wallMillis, BatchPacing pacing, int unsavedBatchCount) {
         long queueMicros =
                 unsavedBatchCount < MAX_UNSAVED_BATCH_COUNT ? 0 : unsavedBatchCount * MICROS_PER_UNSAVED_BATCH;
-        long intervalMicros =
-                Math.min(Math.max((long) (pacing.intervalMicros() * intervalFraction), queueMicros), MAX_INTERVAL_MICROS);
+        long intervalMicros = Math.min(
+                Math.max((long) (pacing.intervalMicros() * intervalFraction), queueMicros), MAX_INTERVAL_MICROS);
         // A longer interval already exceeds the period, and its sources should not send in bursts.
         boolean isInSamePeriod = pacing.periodMillis() * 1_000L > pacing.intervalMicros()
                 && lastBatchBytes < MAX_PERIODIC_BATCH_BYTES

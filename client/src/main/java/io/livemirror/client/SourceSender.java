@@ -109,7 +109,8 @@ final class SourceSender implements EpochSender.Listener {
     }
 
     synchronized boolean isBatchDue() {
-        return cadence.isBatchDue(loop.getMicros(), System.currentTimeMillis(), loop.getBatchPacing(), sender.getUnsavedBatchCount());
+        return cadence.isBatchDue(
+                loop.getMicros(), System.currentTimeMillis(), loop.getBatchPacing(), sender.getUnsavedBatchCount());
     }
 
     void enqueueBatch(BatchHeader header, byte[] encodedBatch) {

@@ -34,7 +34,8 @@ final class TickSlots<G> {
             slots.add(new ArrayList<>());
         }
         // The ids of a node's groups often have a common stride.
-        groups.forEach(group -> slots.get(Hashing.hash(idGetter.applyAsInt(group), slotCount - 1)).add(group));
+        groups.forEach(group -> slots.get(Hashing.hash(idGetter.applyAsInt(group), slotCount - 1))
+                .add(group));
         nextSlotIndex = 0;
         startNanos = nowNanos;
         slotNanos = intervalNanos / slotCount;

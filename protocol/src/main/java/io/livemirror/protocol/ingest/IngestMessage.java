@@ -130,7 +130,8 @@ public sealed interface IngestMessage {
     record KeepAlive(
             long nodeMicros,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long batchIntervalMicros,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) int batchPeriodMillis) implements IngestMessage {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int batchPeriodMillis)
+            implements IngestMessage {}
 
     /**
      * The first SCRAM-SHA-256 message of each side. A client that has a password and no TLS exchanges these before its

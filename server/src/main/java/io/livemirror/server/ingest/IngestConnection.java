@@ -79,7 +79,7 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             Authenticator authenticator,
             SqlService sql,
             SourceHost host,
- BatchPeriod batchPeriod) {
+            BatchPeriod batchPeriod) {
         this.socket = socket;
         this.gate = gate;
         this.codec = codec;
@@ -363,8 +363,8 @@ final class IngestConnection extends SimpleChannelInboundHandler<IngestMessage> 
             announcedNodes = catalog.nodes();
             var _ = socket.write(createDirectory(catalog, 0));
         }
-        var _ = socket.writeAndFlush(
-                new IngestMessage.KeepAlive(host.getSteadyMicros(), host.getBatchIntervalMicros(), batchPeriod.getMillis()));
+        var _ = socket.writeAndFlush(new IngestMessage.KeepAlive(
+                host.getSteadyMicros(), host.getBatchIntervalMicros(), batchPeriod.getMillis()));
     }
 
     private static String formatAddress(NodeDefinition node) {

@@ -43,9 +43,12 @@ public final class IngestServer implements AutoCloseable {
             FrameGate gate = new FrameGate(socket, frameMemory);
             socket.pipeline()
                     .addLast(
-                            gate, codec, new IngestConnection(socket, gate, codec, catalogs, authenticator, sql, host, batchPeriod));
+                            gate,
+                            codec,
+                            new IngestConnection(socket, gate, codec, catalogs, authenticator, sql, host, batchPeriod));
         });
-        var _ = sampler.scheduleWithFixedDelay(this::sampleIdleCores, 0, BatchPeriod.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = sampler.scheduleWithFixedDelay(
+                this::sampleIdleCores, 0, BatchPeriod.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -52,7 +52,8 @@ public final class Simulation {
 
     /** Uses a new thread, because a thread's scratch arrays of replay would keep earlier clusters on the heap. */
     static Summary runSeed(long seed, boolean hasLogPressure, long sendIntervalMillis) {
-        return CompletableFuture.supplyAsync(() -> simulateCluster(seed, hasLogPressure, sendIntervalMillis), Thread.ofPlatform()::start)
+        return CompletableFuture.supplyAsync(
+                        () -> simulateCluster(seed, hasLogPressure, sendIntervalMillis), Thread.ofPlatform()::start)
                 .join();
     }
 
