@@ -7,6 +7,7 @@ import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.relation.CatalogLookup;
+import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.plan.PlanRewriter;
 import io.livemirror.protocol.transport.FeatureRange;
 import io.livemirror.sql.planner.PlannedQuery;
@@ -74,6 +75,10 @@ final class RequiredFeatures {
     private static void checkViewQuery(Catalog catalog, PlannedQuery query) {
         if (PlanRewriter.containsExpression(query.plan(), node -> node.type().needsLevel5())) {
             requireLevel(catalog, 5, "a view with a collation of the C library");
+        }
+        if (PlanRewriter.containsExpression(
+                query.plan(), node -> node instanceof Expression.Call call && call.name().equals("late_sources"))) {
+            requireLevel(catalog, 5, "a view with late_sources()");
         }
         for (RelationRead read : query.reads()) {
             if (read.relation() instanceof Relation.VirtualTable table) {
