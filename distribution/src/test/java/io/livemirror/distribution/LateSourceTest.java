@@ -63,8 +63,9 @@ class LateSourceTest {
             Map<String, Read> reads = query(connection, "");
             assertThat(reads.values()).extracting(Read::isLate).containsExactly(false, true, false);
             assertThat(reads.get("east").timestampMicros()).isGreaterThan(silentMicros);
-            assertThat(Sql.queryRows(connection, "SELECT late_sources() FROM ledger WHERE _source = 'west' LIMIT 1"))
-                    .containsExactly("{}");
+            // This query allows its only source to be late, as it can be on a busy machine.
+            waitUntil(() -> assertThat(Sql.queryRows(connection, "SELECT late_sources() FROM ledger WHERE _source = 'west' LIMIT 1"))
+                    .containsExactly("{}"));
             assertNoticeNamesLateSources(connection);
 
             Sql.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL max_staleness = '3s'");

@@ -53,18 +53,31 @@ class WorkloadCommandsTest {
     @CsvSource({
         "uncached-scan, uncached_scan_max_ms",
         "scan-comparison, duckdb_speedup_minimum",
-        "workspace, create_table_as_row_count",
-        "join-dashboards --clients 8, join_dashboard_rate",
-        "tenant-queries --clients 4, tenant_query_rate"
+        "workspace, create_table_as_row_count"
     })
     void scanScenarioReportsItsFigure(String scenario, String figureName) throws IOException {
+        assertThat(runScenario(scenario).get(figureName).asDouble()).isPositive();
+    }
+
+    /** The scheduled queries have a freshness limit of 50 ms, so a busy machine can have all of them refused. */
+    @ParameterizedTest
+    @CsvSource({"join-dashboards --clients 8, join_dashboard, 1", "tenant-queries --clients 4, tenant_query, 2"})
+    void addedClientsRunAndEachTemplateIsChecked(String scenario, String prefix, int templateCount) throws IOException {
+        JsonNode report = runScenario(scenario);
+        assertThat(report.get(prefix + "_rate").asDouble() + report.get(prefix + "_refused_rate").asDouble())
+                .as(report.toString())
+                .isPositive();
+        assertThat(report.get(prefix + "_final_answer_count").asInt()).as(report.toString()).isEqualTo(templateCount);
+    }
+
+    private JsonNode runScenario(String scenario) throws IOException {
         JsonNode report =
                 readReport(runWithCluster("bench --warm-up 1s --duration 5s --scenario " + scenario + SMALL_LOAD));
         assertThat(report.get("wrong_answer_count").asLong())
                 .as(report.toString())
                 .isZero();
         assertThat(report.get("failures").toString()).doesNotContain("the scenario failed");
-        assertThat(report.get(figureName).asDouble()).isPositive();
+        return report;
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.livemirror.distribution.fixture.Commands;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestMysql;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
@@ -292,9 +293,21 @@ class MysqlServerTest extends SourceTestBase {
         shard.execute(
                 "CREATE TABLE item (region varchar(5), day date, id int, amount int, PRIMARY KEY (region, day, id), UNIQUE (id)); SET cte_max_recursion_depth = 200000",
                 "INSERT INTO item WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) SELECT elt(i % 4 + 1, 'a', 'B', 'é', 'Z'), DATE '2020-01-01' + INTERVAL i % 7 DAY, i, 0 FROM n; ANALYZE TABLE item");
-        cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 50000)");
-
         Random random = new Random(1);
+
+        boolean hasChunks = loadBesideWrites(shard, random, isInterrupted);
+        // A load takes 4 s, so on a busy machine it can end before the KILL, or between two polls.
+        for (int attemptCount = 1; isInterrupted && !hasChunks && attemptCount < 5; attemptCount++) {
+            emptyMirror();
+            hasChunks = loadBesideWrites(shard, random, true);
+        }
+
+        assertThat(hasChunks).isEqualTo(isInterrupted);
+    }
+
+    /** Creates the source, requires that its load ends with equal rows, and returns whether a poll saw it copy in chunks. */
+    private static boolean loadBesideWrites(MysqlShard shard, Random random, boolean isInterrupted) throws Exception {
+        cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 50000)");
         boolean hasChunks = false;
         try (Connection writer = shard.connect()) {
             for (String status = "";
@@ -302,12 +315,8 @@ class MysqlServerTest extends SourceTestBase {
                     status = queryStatus(shard, "state, load_progress")) {
                 hasChunks |= status.contains("in chunks");
                 if (isInterrupted && !hasChunks && status.contains(" rows, ")) {
-                    // The load's connections are the newest. A change of leader can restart the load, and then this
-                    // repeats.
-                    shard.execute("KILL "
-                            + shard.queryRows(
-                                            "SELECT max(id) FROM information_schema.processlist WHERE user = 'mirror'")
-                                    .getFirst());
+                    // A change of leader can restart the load, and then this repeats.
+                    killLoadConnection(shard);
                     waitUntil(() ->
                             assertThat(queryStatus(shard, "load_progress")).doesNotContain(" rows, "));
                 }
@@ -322,7 +331,20 @@ class MysqlServerTest extends SourceTestBase {
         }
         queryAfterLoad("SELECT count(*) FROM item");
         assertThat(compareSource(shard).requireSuccess()).contains("equal");
-        assertThat(hasChunks).isEqualTo(isInterrupted);
+        return hasChunks;
+    }
+
+    /** Kills the mirror's oldest connection with an open transaction, which has the load's snapshot. */
+    private static void killLoadConnection(MysqlShard shard) throws SQLException {
+        for (String connectionId : shard.queryRows("""
+                SELECT id FROM information_schema.processlist JOIN information_schema.innodb_trx ON trx_mysql_thread_id = id
+                WHERE user = 'mirror' ORDER BY id LIMIT 1""")) {
+            try {
+                shard.execute("KILL " + connectionId);
+            } catch (SQLException e) {
+                assertThat(e.getMessage()).contains("Unknown thread id");
+            }
+        }
     }
 
     private static CommandResult checkSource(String url) {

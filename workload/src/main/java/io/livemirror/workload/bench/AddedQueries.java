@@ -5,6 +5,7 @@ import io.livemirror.client.SourceWriter;
 import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.workload.driver.LoadRun;
 import io.livemirror.workload.driver.QueryDriver;
+import io.livemirror.workload.driver.QuerySession;
 import io.livemirror.workload.driver.ResultReader;
 import io.livemirror.workload.history.Distribution;
 import io.livemirror.workload.history.Observation;
@@ -98,15 +99,39 @@ final class AddedQueries {
         }
     }
 
+    /** Runs each template once without a freshness limit, so that the oracle checks it even if the lag had all other runs refused. */
+    static List<Observation> runFinalQueries(Scenario scenario, LoadRun run, Report report) {
+        List<QueryTemplate> templates = scenario == Scenario.JOIN_DASHBOARDS
+                ? List.of(QueryTemplate.JOIN_DASHBOARD)
+                : List.of(QueryTemplate.TENANT_ORDERS, QueryTemplate.TENANT_PARCELS);
+        try (QuerySession session = new QuerySession(
+                run.getEndpoints(), 0, new QuerySession.Settings(LoadRun.DRAIN_TIMEOUT, Duration.ZERO, true))) {
+            List<Observation> queries = templates.stream()
+                    .map(template -> session.executeQuery(template, 1, Timestamps.getCurrentMicros(), true))
+                    .toList();
+            queries.forEach(run::recordObservation);
+            report.putFigure(getFigurePrefix(scenario) + "_final_answer_count", countAnswers(queries));
+            return queries;
+        }
+    }
+
+    private static String getFigurePrefix(Scenario scenario) {
+        return scenario == Scenario.JOIN_DASHBOARDS ? "join_dashboard" : "tenant_query";
+    }
+
+    private static long countAnswers(List<Observation> queries) {
+        return queries.stream().filter(query -> query.answer() != null).count();
+    }
+
     static void evaluateLatency(Scenario scenario, List<Observation> observations, TimeWindow window, Report report) {
-        boolean isJoin = scenario == Scenario.JOIN_DASHBOARDS;
-        String name = isJoin ? "join_dashboard" : "tenant_query";
-        double limitMillis = isJoin ? MAX_JOIN_DASHBOARD_MILLIS : MAX_TENANT_QUERY_MILLIS;
+        String name = getFigurePrefix(scenario);
+        double limitMillis = scenario == Scenario.JOIN_DASHBOARDS ? MAX_JOIN_DASHBOARD_MILLIS : MAX_TENANT_QUERY_MILLIS;
         List<Observation> queries = window.selectObservations(observations, QueryRole.ADDED);
         Distribution latency = Distribution.ofLatency(queries);
         report.putFigure(
                 name + "_rate",
-                queries.stream().filter(query -> query.answer() != null).count() / window.getSeconds());
+                countAnswers(queries) / window.getSeconds());
+        report.putFigure(name + "_refused_rate", queries.stream().filter(Observation::wasRefused).count() / window.getSeconds());
         report.putFigure(name + "_p50_ms", latency.getPercentile(50));
         report.putFigure(name + "_p99_ms", latency.getPercentile(99));
         report.requireCondition(

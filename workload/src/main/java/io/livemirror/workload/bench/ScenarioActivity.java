@@ -111,6 +111,10 @@ final class ScenarioActivity {
             case OPEN_CURSORS -> ConcurrentScans.runInParallel(clientCount, this::holdCursor);
             case UNCACHED_SCAN -> runUncachedScans();
             case REWRITE_RACE -> auditRepeatedly();
+            case JOIN_DASHBOARDS, TENANT_QUERIES -> {
+                Timestamps.sleepUntil(window.endMicros());
+                clients.requireAnswers(AddedQueries.runFinalQueries(scenario, run, report));
+            }
             default -> {}
         }
     }

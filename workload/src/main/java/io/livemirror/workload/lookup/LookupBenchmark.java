@@ -41,7 +41,7 @@ public record LookupBenchmark(
         Report report) {
     private static final int CHANGES_PER_STEP = 2;
 
-    private record Answer(long parcelId, long checksum, long sentNanos, long receivedNanos) {}
+    private record Answer(long parcelId, long checksum, long sentNanos, long receivedNanos, boolean isWarmUp) {}
 
     /** Adds the figures of {@code target}, whose rows are loaded, to the report. */
     public void measureTarget(LookupTarget target, boolean createsIndexes) throws SQLException, InterruptedException {
@@ -75,16 +75,15 @@ public record LookupBenchmark(
 
     private void measureRead(LookupTarget target, SelectiveRead read, StepWriter writer, ExecutorService clients)
             throws InterruptedException, ExecutionException {
-        long startNanos = System.nanoTime() + warmUp.toNanos();
         List<Answer> answers = new ArrayList<>();
         for (Future<List<Answer>> client : clients.invokeAll(IntStream.range(0, clientCount)
                 .<Callable<List<Answer>>>mapToObj(
-                        index -> () -> runClient(target, read, index, startNanos + duration.toNanos()))
+                        index -> () -> runClient(target, read, index))
                 .toList())) {
             answers.addAll(client.get());
         }
         double[] millis = answers.stream()
-                .filter(answer -> answer.sentNanos - startNanos >= 0)
+                .filter(answer -> !answer.isWarmUp)
                 .mapToDouble(answer -> (answer.receivedNanos - answer.sentNanos) / 1e6)
                 .toArray();
         Distribution latencies = Distribution.ofMillis(Arrays.stream(millis));
@@ -105,14 +104,16 @@ public record LookupBenchmark(
                 wrongAnswers.stream().limit(5).map(Answer::parcelId).toList());
     }
 
-    private List<Answer> runClient(LookupTarget target, SelectiveRead read, int clientIndex, long endNanos)
+    /** The warm-up starts once the client is connected, so a slow login does not shorten the measurement. */
+    private List<Answer> runClient(LookupTarget target, SelectiveRead read, int clientIndex)
             throws SQLException {
         List<Answer> answers = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(
                 (long) clientIndex << Integer.SIZE | read.name().hashCode() >>> 1);
         try (Connection connection = target.openConnection(clientIndex);
                 PreparedStatement statement = connection.prepareStatement(read.sql)) {
-            while (System.nanoTime() - endNanos < 0) {
+            long startNanos = System.nanoTime() + warmUp.toNanos();
+            do {
                 long parcelId = random.nextLong(data.countInitialRows(LookupData.PARCEL));
                 int parameterNumber = 1;
                 for (Object parameter : read.createParameters(parcelId)) {
@@ -122,9 +123,9 @@ public record LookupBenchmark(
                 try (ResultSet result = statement.executeQuery()) {
                     long receivedNanos = System.nanoTime();
                     answers.add(
-                            new Answer(parcelId, computeChecksum(read, readRows(result)), sentNanos, receivedNanos));
+                            new Answer(parcelId, computeChecksum(read, readRows(result)), sentNanos, receivedNanos, sentNanos - startNanos < 0));
                 }
-            }
+            } while (System.nanoTime() - startNanos < duration.toNanos());
         }
         return answers;
     }
