@@ -56,7 +56,8 @@ class SecondOutageTest {
         cluster.runAdmin("log-replicas", "5").requireSuccess();
         waitUntil(() -> assertThat(cluster.getLogFile(1)).content().contains("has voterIds=[1, 2, 3, 4, 5]"));
         try (Connection connection = cluster.connect(1)) {
-            waitUntil(() -> assertThat(Sql.queryRows(connection, "SELECT node_id FROM system.nodes WHERE serving_source_count > 0"))
+            waitUntil(() -> assertThat(Sql.queryRows(
+                            connection, "SELECT node_id FROM system.nodes WHERE serving_source_count > 0"))
                     .containsExactlyInAnyOrder("1", "2"));
         }
 

@@ -64,10 +64,13 @@ class WorkloadCommandsTest {
     @CsvSource({"join-dashboards --clients 8, join_dashboard, 1", "tenant-queries --clients 4, tenant_query, 2"})
     void addedClientsRunAndEachTemplateIsChecked(String scenario, String prefix, int templateCount) throws IOException {
         JsonNode report = runScenario(scenario);
-        assertThat(report.get(prefix + "_rate").asDouble() + report.get(prefix + "_refused_rate").asDouble())
+        assertThat(report.get(prefix + "_rate").asDouble()
+                        + report.get(prefix + "_refused_rate").asDouble())
                 .as(report.toString())
                 .isPositive();
-        assertThat(report.get(prefix + "_final_answer_count").asInt()).as(report.toString()).isEqualTo(templateCount);
+        assertThat(report.get(prefix + "_final_answer_count").asInt())
+                .as(report.toString())
+                .isEqualTo(templateCount);
     }
 
     private JsonNode runScenario(String scenario) throws IOException {

@@ -175,6 +175,7 @@ class CheckpointTest extends ReplicaPairTest {
         pair.uploader.claimUploads();
         pair.insertKeys(IntStream.range(ROW_COUNT, 2 * ROW_COUNT));
         long timestamp = pair.updateKeys(IntStream.range(0, 2 * ROW_COUNT).filter(index -> index % 5 == 1));
+        pair.advanceHorizons();
         // Later checkpoints would defer the table.
         pair.finishWork(Duration.ofSeconds(5));
         try (SnapshotPin lost = pair.pinSnapshot(pair.uploader, timestamp);
@@ -264,6 +265,7 @@ class CheckpointTest extends ReplicaPairTest {
         pair.replicas.forEach(TestReplica::restartStore);
         pair.uploader.claimUploads();
         pair.insertKeys(IntStream.range(ROW_COUNT, 2 * ROW_COUNT));
+        pair.advanceHorizons();
         // Later checkpoints would defer the table.
         pair.finishWork(Duration.ofSeconds(5));
         assertThat(pair.uploader.startCheckpoint()).isFalse();

@@ -18,6 +18,7 @@ import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.Values;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -107,6 +108,21 @@ class BitPackingTest {
         Arrays.fill(content, 0, content.length - 1000, (byte) 0);
         assertThatThrownBy(() -> random.ints(100, 0, values.size()).forEach(check))
                 .isInstanceOf(UnreadableFileException.class);
+    }
+
+    /** Release 0.6.0 wrote these files at feature level 2, from the same random values. */
+    @Test
+    void version2WithWholeBytesIsRead() throws IOException {
+        assertVersion2File("bigint", generateValues(ROW_COUNT, row -> row % 7 == 0 ? null : random.nextLong(4)));
+        assertVersion2File("text", generateValues(1500, _ -> generateString(6, 3)));
+    }
+
+    private void assertVersion2File(String typeName, List<Object> expectedValues) throws IOException {
+        try (InputStream input = getClass().getResourceAsStream(typeName + "-version-2.bin")) {
+            byte[] content = input.readAllBytes();
+            assertThat(content[content.length - 2 * Integer.BYTES]).isEqualTo((byte) 2);
+            assertThat(readValues(openFile(content))).isEqualTo(expectedValues);
+        }
     }
 
     /** A file of packed blocks has no padding, so every damaged byte before the version must be reported. */

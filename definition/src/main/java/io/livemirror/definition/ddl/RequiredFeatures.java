@@ -77,7 +77,8 @@ final class RequiredFeatures {
             requireLevel(catalog, 5, "a view with a collation of the C library");
         }
         if (PlanRewriter.containsExpression(
-                query.plan(), node -> node instanceof Expression.Call call && call.name().equals("late_sources"))) {
+                query.plan(),
+                node -> node instanceof Expression.Call call && call.name().equals("late_sources"))) {
             requireLevel(catalog, 5, "a view with late_sources()");
         }
         for (RelationRead read : query.reads()) {

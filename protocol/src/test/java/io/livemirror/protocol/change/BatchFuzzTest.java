@@ -1,5 +1,6 @@
 package io.livemirror.protocol.change;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,11 +15,14 @@ import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
+import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -27,6 +31,7 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
 /** Each column of each batch draws its own distribution, so that every encoding meets nulls, omissions and extreme values. */
@@ -70,6 +75,23 @@ class BatchFuzzTest {
             List<String> expected = writeRandomChanges(
                     builder, 1 + random.nextInt(iteration % 200 == 0 ? 5_000 : 1 << random.nextInt(9)));
             assertThat(actual).isEqualTo(expected);
+        }
+    }
+
+    /** Each line is a batch in Base64, which release 0.6.0 wrote at feature level 2 for the same random changes. */
+    @Test
+    void everyValueOfVersion2Survives() throws IOException {
+        List<String> lines;
+        try (InputStream input = new GZIPInputStream(getClass().getResourceAsStream("batches-version-2.txt.gz"))) {
+            lines = new String(input.readAllBytes(), US_ASCII).lines().toList();
+        }
+        assertThat(lines).hasSize(150);
+        for (String line : lines) {
+            byte[] batch = Base64.getDecoder().decode(line);
+            assertThat(batch[0]).isEqualTo((byte) 2);
+            assertThat(describeBatch(batch, arrays))
+                    .isEqualTo(writeRandomChanges(
+                            new ChangeBatchBuilder(0, (_, _) -> {}), 1 + random.nextInt(1 << random.nextInt(7))));
         }
     }
 

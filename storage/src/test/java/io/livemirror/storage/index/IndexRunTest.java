@@ -56,7 +56,9 @@ class IndexRunTest {
     static Stream<Arguments> listCodesAndVersions() {
         return Arrays.stream(Codes.values())
                 .flatMap(codes -> Stream.of(
-                        Arguments.of(codes, ObjectEnvelope.BASE_VERSION), Arguments.of(codes, RunFile.VERSION)));
+                        Arguments.of(codes, ObjectEnvelope.BASE_VERSION),
+                        Arguments.of(codes, ObjectEnvelope.VALUE_KEYS_VERSION),
+                        Arguments.of(codes, RunFile.VERSION)));
     }
 
     @ParameterizedTest
@@ -188,7 +190,7 @@ class IndexRunTest {
                 writer.writeEntries(entries);
                 writer.finishRun();
             } else {
-                LegacyRunWriter.writeRun(output, entries, firstRowId, firstRowId + RUN_ROW_COUNT);
+                LegacyRunWriter.writeRun(output, version, entries, firstRowId, firstRowId + RUN_ROW_COUNT);
             }
             return openRun(output);
         }

@@ -1,6 +1,5 @@
 package io.livemirror.storage.index;
 
-import io.livemirror.core.file.ObjectEnvelope;
 import io.livemirror.storage.object.ObjectOutput;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -11,7 +10,8 @@ import java.util.List;
 final class LegacyRunWriter {
     private LegacyRunWriter() {}
 
-    static void writeRun(ObjectOutput output, RunEntries entries, long firstRowId, long endRowId) throws IOException {
+    static void writeRun(ObjectOutput output, int version, RunEntries entries, long firstRowId, long endRowId)
+            throws IOException {
         entries.sortByCode();
         List<RunPartition> partitions = new ArrayList<>();
         for (int start = 0; start < entries.getSize(); start += RunPartition.MAX_ENTRY_COUNT) {
@@ -25,7 +25,7 @@ final class LegacyRunWriter {
             writeLongs(output, partition.minCode, partition.maxCode, partition.entryCount);
         }
         writeLongs(output, firstRowId, endRowId, partitions.size());
-        output.writeTrailer(ObjectEnvelope.BASE_VERSION);
+        output.writeTrailer(version);
     }
 
     private static void writeFilterAndDirectory(

@@ -128,10 +128,10 @@ final class AddedQueries {
         double limitMillis = scenario == Scenario.JOIN_DASHBOARDS ? MAX_JOIN_DASHBOARD_MILLIS : MAX_TENANT_QUERY_MILLIS;
         List<Observation> queries = window.selectObservations(observations, QueryRole.ADDED);
         Distribution latency = Distribution.ofLatency(queries);
+        report.putFigure(name + "_rate", countAnswers(queries) / window.getSeconds());
         report.putFigure(
-                name + "_rate",
-                countAnswers(queries) / window.getSeconds());
-        report.putFigure(name + "_refused_rate", queries.stream().filter(Observation::wasRefused).count() / window.getSeconds());
+                name + "_refused_rate",
+                queries.stream().filter(Observation::wasRefused).count() / window.getSeconds());
         report.putFigure(name + "_p50_ms", latency.getPercentile(50));
         report.putFigure(name + "_p99_ms", latency.getPercentile(99));
         report.requireCondition(

@@ -77,8 +77,7 @@ public record LookupBenchmark(
             throws InterruptedException, ExecutionException {
         List<Answer> answers = new ArrayList<>();
         for (Future<List<Answer>> client : clients.invokeAll(IntStream.range(0, clientCount)
-                .<Callable<List<Answer>>>mapToObj(
-                        index -> () -> runClient(target, read, index))
+                .<Callable<List<Answer>>>mapToObj(index -> () -> runClient(target, read, index))
                 .toList())) {
             answers.addAll(client.get());
         }
@@ -105,8 +104,7 @@ public record LookupBenchmark(
     }
 
     /** The warm-up starts once the client is connected, so a slow login does not shorten the measurement. */
-    private List<Answer> runClient(LookupTarget target, SelectiveRead read, int clientIndex)
-            throws SQLException {
+    private List<Answer> runClient(LookupTarget target, SelectiveRead read, int clientIndex) throws SQLException {
         List<Answer> answers = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(
                 (long) clientIndex << Integer.SIZE | read.name().hashCode() >>> 1);
@@ -122,8 +120,12 @@ public record LookupBenchmark(
                 long sentNanos = System.nanoTime();
                 try (ResultSet result = statement.executeQuery()) {
                     long receivedNanos = System.nanoTime();
-                    answers.add(
-                            new Answer(parcelId, computeChecksum(read, readRows(result)), sentNanos, receivedNanos, sentNanos - startNanos < 0));
+                    answers.add(new Answer(
+                            parcelId,
+                            computeChecksum(read, readRows(result)),
+                            sentNanos,
+                            receivedNanos,
+                            sentNanos - startNanos < 0));
                 }
             } while (System.nanoTime() - startNanos < duration.toNanos());
         }

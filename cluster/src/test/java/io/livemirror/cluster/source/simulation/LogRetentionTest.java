@@ -1,6 +1,7 @@
 package io.livemirror.cluster.source.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.livemirror.core.libc.SystemErrors;
 import io.livemirror.log.raft.RaftGroup;
@@ -86,19 +87,30 @@ class LogRetentionTest {
         // Depending on the frames' padding, the log reaches its limit on bytes, or after about 25 s that on entries.
         cluster.scheduler.runFor(25 * Scheduler.SECOND);
         long savedSequence = sender.savedSequence;
+        List<Double> retentions = listRetentions(sender.sourceId);
         cluster.scheduler.runFor(10 * Scheduler.SECOND);
         assertThat(sender.savedSequence).isEqualTo(savedSequence);
         RaftGroup leader = cluster.findLeader(sender.sourceId).findGroup(sender.sourceId);
         assertThat(leader.isLogFull()).isTrue();
         // The log is full once a majority is, so the member with the most padding can exceed its budget.
-        List<Double> retentions = cluster.nodes.stream()
-                .map(node -> node.findGroup(sender.sourceId).computeRetention())
-                .sorted()
-                .toList();
         assertThat(retentions.get(1)).isBetween(0.95, 1.05);
+        assertThat(retentions.getLast()).isLessThan(2);
+        assertThat(listRetentions(sender.sourceId))
+                .zipSatisfy(retentions, (later, earlier) -> assertThat(later).isCloseTo(earlier, within(0.01)));
+        assertThat(cluster.nodes)
+                .extracting(node -> node.findGroup(sender.sourceId).getLog().getLastIndex())
+                .containsOnly(leader.getLog().getLastIndex());
 
         cluster.objectStore.failureProbability = 0;
         cluster.checkConvergence();
+    }
+
+    /** Returns, in ascending order, the share of its limit that each member's log has. */
+    private List<Double> listRetentions(int sourceId) {
+        return cluster.nodes.stream()
+                .map(node -> node.findGroup(sourceId).computeRetention())
+                .sorted()
+                .toList();
     }
 
     @Test

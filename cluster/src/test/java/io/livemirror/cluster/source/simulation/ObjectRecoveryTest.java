@@ -96,13 +96,17 @@ class ObjectRecoveryTest {
         Map<String, byte[]> dataFiles = corruptDataFiles();
         SimulatedSender other = cluster.addSender();
         cluster.nodes.forEach(SimulatedNode::kill);
+        // The checkpoints that defer the table replace the other objects.
+        List<String> tableKeys = listObjects("").stream()
+                .filter(key -> !key.matches(".*[.](checkpoint|listing|position)"))
+                .toList();
         cluster.nodes.forEach(SimulatedNode::start);
         sender.generates = true;
         scheduler.runFor(300 * Scheduler.SECOND);
         assertThat(sender.isSaving()).isTrue();
         assertThat(other.isSaving()).isTrue();
         assertThat(List.of(first, second)).noneMatch(SimulatedNode::isReady);
-        assertThat(listObjects("")).containsAll(dataFiles.keySet());
+        assertThat(listObjects("")).containsAll(dataFiles.keySet()).containsAll(tableKeys);
         cluster.hasDiscardedRows = true;
         assertThat(cluster.findLeader(other.sourceId).process.sourceNode.discardUnreadableRows(other.sourceId))
                 .isFalse();
