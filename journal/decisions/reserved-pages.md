@@ -22,6 +22,18 @@ Write buffers take their memory from the pool too. While reserved pages fill hal
 Its own gain in a cluster was not isolated. With 30 million rows at `1g`, the prefetch read 0.53 pages per change with and without it, because the filters took only
 60 MB of a pool of 140.
 
+## When the reserved pages exceed the pool
+
+`bench --workload large --rows 100000000 --memory 1g` needs about 200 MB of them, and its pool had 155 to 195 MB. Queries failed with `53200`. `BufferPoolTest` reproduces three faults:
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A query fails with `53200`, although few blocks are pinned | To spare a reserved segment, each sweep took a transient one, even if its blocks were pinned | Such a segment is skipped |
+| The load of a reserved page spins until a query ends | With under 16 other segments, every sample had them all, and every sweep chose the same pinned one | A segment whose last sweep met a pin is chosen last while that pin lasts |
+| Scans get 2% of the pool instead of an eighth | Reserved segments were spared beyond their share of 85% | They are spared only within it |
+
+A first fix searched all segments after the sweeps had failed. It was dropped unbuilt, because each allocation would still have made 32 useless sweeps.
+
 ## What stands in the way
 
 By estimate, a node of `1536m` gives storage about 500 MB. The filters, directories and maps of 150 million rows take 300, and write buffers 100. The rest is less than the hot rows' index

@@ -68,6 +68,8 @@ public final class BufferPool {
     private static final int UNKNOWN_AGE_TICKS = 30 * HALF_LIFE_TICKS;
     /** A sweep that copies more than it frees is chosen only for buffers with a quarter of the accesses. */
     private static final int COMPACTION_PENALTY_TICKS = 2 * HALF_LIFE_TICKS;
+    /** Exceeds every score. Otherwise all sweeps could choose one segment whose pinned buffers have low scores, and free nothing. */
+    private static final long PINNED_PENALTY_TICKS = 1L << Integer.SIZE;
     /** The admission score is sampled again in each tick, and after it has refused the bytes of this many segments. */
     private static final int MAX_REFUSED_SEGMENT_COUNT = 4;
 
@@ -405,9 +407,10 @@ public final class BufferPool {
         int[] scores = new int[sampleCount];
         PoolSegment best = null;
         int bestScore = MAX_SCORE;
+        long bestRank = Long.MAX_VALUE;
 
         for (PoolSegment segment : queues.sampleResidentSegments(SAMPLED_SEGMENT_COUNT)) {
-            if (bestScore > AccessScores.UNUSED && segment.tryClaim()) {
+            if (bestRank > AccessScores.UNUSED && segment.tryClaim()) {
                 segment.sampleScores(bonuses, scores);
                 int score = mustEmpty(segment, region)
                         ? scores[sampleCount - 1]
@@ -415,7 +418,9 @@ public final class BufferPool {
                                 scores[Math.max(quantileIndex, sampleCount / 2)],
                                 scores[quantileIndex] + COMPACTION_PENALTY_TICKS);
                 PoolSegment rejected = segment;
-                if (score < bestScore) {
+                long rank = score + (segment.isStillPinned() ? PINNED_PENALTY_TICKS : 0);
+                if (rank < bestRank) {
+                    bestRank = rank;
                     rejected = best;
                     best = segment;
                     bestScore = score;
@@ -436,8 +441,11 @@ public final class BufferPool {
     private ScoreBonuses computeBonuses() {
         long capacityBytes = getCapacityBytes();
         int indexTicks = getPageBytes() < PROTECTED_INDEX_SHARE * capacityBytes ? PROTECTED_INDEX_TICKS : 0;
-        boolean isWithinShare = getUsedBytes(Region.RESERVED) < RESERVED_SHARE * capacityBytes;
-        return new ScoreBonuses(indexTicks + (isWithinShare ? RESERVED_TICKS : 0), indexTicks);
+        return new ScoreBonuses(indexTicks + (isWithinReservedShare() ? RESERVED_TICKS : 0), indexTicks);
+    }
+
+    private boolean isWithinReservedShare() {
+        return getUsedBytes(Region.RESERVED) < RESERVED_SHARE * getCapacityBytes();
     }
 
     private PoolSegment sweepVictim(Victim victim, int maxScore) {
@@ -456,23 +464,26 @@ public final class BufferPool {
 
     /** Claims the oldest transient segment or a resident one with low scores, and evicts all its unpinned buffers. */
     private @Nullable PoolSegment evictSegment(boolean prefersTransient) {
-        PoolSegment segment = prefersTransient ? evictTransientSegment() : null;
+        PoolSegment segment = prefersTransient ? evictTransientSegment(true) : null;
         if (segment != null) {
             return segment;
         }
         Victim victim = claimVictim(Region.TRANSIENT, segmentBytes);
-        if (victim != null && victim.segment.region == Region.RESERVED && victim.score > currentTick) {
-            segment = evictTransientSegment();
+        if (victim != null
+                && victim.segment.region == Region.RESERVED
+                && victim.score > currentTick
+                && isWithinReservedShare()) {
+            segment = evictTransientSegment(true);
         }
         if (victim != null && segment != null) {
             victim.segment.removeUser();
             return segment;
         }
-        return victim != null ? sweepVictim(victim, MAX_SCORE) : evictTransientSegment();
+        return victim != null ? sweepVictim(victim, MAX_SCORE) : evictTransientSegment(false);
     }
 
-    private @Nullable PoolSegment evictTransientSegment() {
-        PoolSegment segment = queues.claimOldestTransient();
+    private @Nullable PoolSegment evictTransientSegment(boolean skipsPinned) {
+        PoolSegment segment = queues.claimOldestTransient(skipsPinned);
         if (segment != null) {
             segment.sweepBuffers(MAX_SCORE, ScoreBonuses.NONE);
         }
@@ -496,7 +507,7 @@ public final class BufferPool {
         for (int sweepCount = 0;
                 region == Region.TRANSIENT && sweepCount < maxSweepCount && exceedsTransientShare(0);
                 sweepCount++) {
-            releaseIfEmpty(evictTransientSegment());
+            releaseIfEmpty(evictTransientSegment(true));
         }
         while (true) {
             int sweepCount = 0;

@@ -90,6 +90,10 @@ public class BufferTable {
         return isClosed;
     }
 
+    boolean isPinned(int index) {
+        return (readSlot(index) & PIN_MASK) != 0;
+    }
+
     int getScore(int index) {
         return scores[index];
     }

@@ -39,6 +39,8 @@ final class PoolSegment {
     private @Nullable Entry @Nullable [] samples;
 
     private long usedBytes;
+    /** The last buffer that the latest sweep could not evict or move. */
+    private volatile @Nullable Entry pinnedEntry;
 
     private static final class Entry {
         final BufferTable table;
@@ -86,6 +88,12 @@ final class PoolSegment {
 
     void removeUser() {
         userCount.decrementAndGet();
+    }
+
+    /** Returns whether a buffer that has obstructed the latest sweep is still pinned. */
+    boolean isStillPinned() {
+        Entry entry = pinnedEntry;
+        return entry != null && entry.table.isPinned(entry.index);
     }
 
     synchronized long getFreeBytes() {
@@ -148,15 +156,14 @@ final class PoolSegment {
         entries.sort(Comparator.comparingInt(entry -> entry.offset));
         samples = null;
         usedBytes = 0;
+        pinnedEntry = null;
         int keptCount = 0;
 
         boolean hasEvictedOpenIndex = false;
         for (int index = 0; index < entries.size(); index++) {
             Entry entry = entries.get(index);
             boolean isKept = maxScore != Integer.MAX_VALUE && entry.getScore(bonuses) > maxScore;
-            if ((isKept && entry.offset == usedBytes)
-                    || !entry.table.tryRemove(entry.index)
-                    || (isKept && moveBuffer(entry))) {
+            if ((isKept && entry.offset == usedBytes) || !tryRemoveBuffer(entry) || (isKept && moveBuffer(entry))) {
                 entries.set(keptCount++, entry);
                 usedBytes = Math.max(usedBytes, entry.offset + alignSize(entry.byteCount));
             } else if (entry.region.hasPages()) {
@@ -169,6 +176,14 @@ final class PoolSegment {
         }
 
         return hasEvictedOpenIndex;
+    }
+
+    private boolean tryRemoveBuffer(Entry entry) {
+        boolean isRemoved = entry.table.tryRemove(entry.index);
+        if (!isRemoved) {
+            pinnedEntry = entry;
+        }
+        return isRemoved;
     }
 
     private boolean moveBuffer(Entry entry) {

@@ -112,9 +112,9 @@ final class SegmentQueues {
     }
 
     /** Claims the oldest transient segment that is not in use, and makes it the newest. Returns null if there is none. */
-    synchronized @Nullable PoolSegment claimOldestTransient() {
+    synchronized @Nullable PoolSegment claimOldestTransient(boolean skipsPinned) {
         for (PoolSegment segment : transientSegments) {
-            if (segment.tryClaim()) {
+            if (!(skipsPinned && segment.isStillPinned()) && segment.tryClaim()) {
                 return assignRegion(segment, Region.TRANSIENT);
             }
         }

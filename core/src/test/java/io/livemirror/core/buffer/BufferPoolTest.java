@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BufferPoolTest {
@@ -130,6 +131,46 @@ class BufferPoolTest {
         assertThat(absentCounter.getAsLong())
                 .as("pages that are no longer used")
                 .isGreaterThan(pageCount / 4);
+    }
+
+    /** Other queries have pinned the blocks of {@code pinnedRegion} when write buffers take a third of the memory. */
+    @ParameterizedTest
+    @EnumSource(names = {"COLUMNS", "TRANSIENT"})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void queryLoadsABlockWhileReservedPagesExceedAShrunkenPool(BufferPool.Region pinnedRegion) throws IOException {
+        pool = new BufferPool(POOL_BYTES, capacityBytes::get, () -> 0);
+        BufferTable table = new BufferTable(SLOT_COUNT);
+        IntStream.range(0, 40).forEach(index -> pinBuffer(table, index, pinnedRegion));
+        readAllPages(openRange(new byte[2 * POOL_BYTES], true));
+        capacityBytes.set(POOL_BYTES * 2 / 3);
+
+        IoClass.SCAN.runAction(() -> {
+            assertThat(pinBuffer(table, 47, BufferPool.Region.COLUMNS).mismatch(createContent(47)))
+                    .isEqualTo(-1);
+        });
+
+        assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(capacityBytes.get());
+    }
+
+    @Test
+    void reservedPagesThatExceedThePoolLeaveMemoryForScans() {
+        pool = new BufferPool(POOL_BYTES, capacityBytes::get, () -> 0);
+        PagedRange range = openRange(new byte[2 * POOL_BYTES], true);
+        BufferTable table = new BufferTable(SLOT_COUNT);
+        for (int round = 0; round < 5; round++) {
+            readAllPages(range);
+            scanBuffers(table, SLOT_COUNT, BufferPool.Region.TRANSIENT);
+        }
+
+        assertThat(pool.getUsedBytes(BufferPool.Region.TRANSIENT)).isGreaterThan(POOL_BYTES / 10);
+        assertThat(pool.getUsedBytes(BufferPool.Region.RESERVED)).isGreaterThan(POOL_BYTES * 4L / 5);
+    }
+
+    private static void readAllPages(PagedRange range) {
+        for (long offset = 0; offset < range.getByteSize(); offset += PagedRange.PAGE_BYTES) {
+            range.referencePage(offset);
+            range.readLong(offset);
+        }
     }
 
     @Test

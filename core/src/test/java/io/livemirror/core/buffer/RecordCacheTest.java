@@ -34,6 +34,16 @@ class RecordCacheTest {
         assertThat(hitCount).isPositive();
     }
 
+    @Test
+    void recordOfEveryLengthIsFoundAfterItWasAdded() {
+        for (int key = 1; key <= 100_000; key++) {
+            byte[] record = new byte[key % (RecordCache.MAX_RECORD_BYTES + 1)];
+            new Random(key).nextBytes(record);
+            cache.addRecord(key, record, record.length);
+            assertThat(cache.findRecord(key)).isEqualTo(record);
+        }
+    }
+
     private void addRecord(long key) {
         cache.addRecord(key, createRecord(key), createRecord(key).length);
     }

@@ -153,6 +153,8 @@ class RowRecordsTest {
         List<EncodedColumn> columns = new ArrayList<>();
         List<IntFunction<Object>> texts = List.of(
                 _ -> createText(100),
+                row -> row % 5 == 2 ? null : createText(64),
+                row -> row < 2048 ? createText(64) : row % 3 == 1 ? null : row < 4096 ? "" : "constant",
                 row -> row % 9 == 4 ? null : "shared prefix " + createText(random.nextInt(300)),
                 _ -> random.ints(30, 0, 12)
                         .mapToObj(word -> "word" + word * word)
@@ -244,7 +246,11 @@ class RowRecordsTest {
             for (int id = 0; id < expected.size(); id++) {
                 FileColumnReader stored = file.openColumn(id, pool);
                 VectorBuffer values = new VectorBuffer(stored.getType());
-                records.overlayColumn(stored, rowIndexes, found).gather(rowIndexes, 0, rowIndexes.length, values);
+                EncodedColumn overlaid = records.overlayColumn(stored, rowIndexes, found);
+                overlaid.gather(rowIndexes, 0, rowIndexes.length, values);
+                List<Object> expectedValues = expected.get(id);
+                assertThat(IntStream.of(rowIndexes))
+                        .allMatch(row -> overlaid.isNull(row) == (expectedValues.get(row) == null));
                 assertThat(RandomColumn.listValues(stored.getType(), values))
                         .isEqualTo(select(expected.get(id), rowIndexes));
                 blockReaderCount += stored.getReadBlockCount() > 0 ? 1 : 0;
