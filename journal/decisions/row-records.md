@@ -29,7 +29,7 @@ Smaller choices:
 - **The pool has blocks, not pages.** A load transposes the pages into the block that the column would have had, so no scan kernel has changed.
 - **Narrow rows get no records in the file.** That would double the bytes of the default workload, which mostly fits in memory. Its files are unchanged, byte for byte.
   So row copies remain, for narrow tables that prove cold and for files of earlier releases. They now have the same format and readers, and serve partial updates too.
-  They have lost their fixed-size records and their pages in the pool.
+  They have lost their fixed-size records.
 - **Nor do the files of a node that has all its rows in memory.** With records in every wide file, the diverse workload (3 million rows, `4g`) wrote 162 bytes of
   data files per change instead of 106, for no gain. The files from before a node outgrows its pool get row copies.
 - **Old values are captured in the prefetch**, into a cache in the pool that is keyed by file and row. A list beside the deletion log would need its own limit, spill and
@@ -72,6 +72,8 @@ A backfill was no faster, because each random key still needs its page of the in
 - The first rule took the newest two million row ids as the files whose blocks dashboards should load. After a bulk update, the hot rows are far older than that. Each file's rate of deletions now decides too.
 - 0.35 pages per change looked reachable. But 15% of the changes are cold, and each needs a page of the index and one of records, which is 0.32 with the spanning rows. That leaves
   nothing for the hot rows whose index entries and blocks do not fit beside the filters. A source's before-images would remove the second page.
+- Row copies seemed not to need pages in the pool, nor dictionary codes for short strings. On 24 machines, a node's direct reads then rose from 3,400 to 17,000 a second, and dashboards never caught up.
+  The planner also counted only an eighth of a small table as recent, and so copied files that were about to be rewritten. All three are as in 0.6.0 again.
 
 ## Room for later work
 

@@ -77,6 +77,15 @@ class UncachedFileTest {
     }
 
     @Test
+    void pageOfARowCopyStaysInThePoolFromItsSecondUse() {
+        scanAndRequestCopies(3);
+        pair.uploader.engine.getBufferPool().evictAllBuffers();
+        assertThat(readDeletedRows()).isZero();
+        assertThat(readDeletedRows()).isPositive();
+        assertThat(readDeletedRows()).isZero();
+    }
+
+    @Test
     void damagedRowCopyIsIgnoredAndWrittenAgain() throws IOException {
         scanAndRequestCopies(3);
         for (Path copy : Disk.LOCAL.listFiles(directory.resolve("uploader"))) {

@@ -285,6 +285,11 @@ public final class BufferPool {
                 || (previousScore != AccessScores.UNKNOWN && isAdmitted(previousScore, NativeMemory.IO_PAGE_BYTES));
     }
 
+    /** Like {@link #admitsPage}, for a page of which most are used only once. */
+    public boolean admitsReusedPage(int previousScore) {
+        return previousScore != AccessScores.UNKNOWN && admitsPage(previousScore);
+    }
+
     private boolean isAdmitted(int score, long byteCount) {
         if (score <= admissionScore
                 && (admissionTick != currentTick

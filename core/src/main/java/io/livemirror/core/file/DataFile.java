@@ -239,7 +239,7 @@ public final class DataFile {
         return opened != null
                 ? opened
                 : publishRecords(
-                        new RowRecords(this, pool, content, openSection(FileFormat.RECORD_INDEX_SECTION, pool)));
+                        new RowRecords(this, pool, content, openSection(FileFormat.RECORD_INDEX_SECTION, pool), null));
     }
 
     private synchronized RowRecords publishRecords(RowRecords opened) {

@@ -30,6 +30,7 @@ public final class RecordBatch {
         final int firstRowIndex;
         final List<Request> requests = new ArrayList<>(1);
         long end;
+        long appendedEnd;
         boolean isCached;
         boolean isComplete;
 
@@ -50,6 +51,10 @@ public final class RecordBatch {
         }
 
         void requestPages(ReadBatch batch) {
+            if (records.pooledPages != null && records.pooledPages.tryCopyPages(start, end, pages)) {
+                deliverRecords();
+                return;
+            }
             ReadableFile file = records.content.file();
             LocalRange range = file.findUncachedRange(start, end);
             isCached = range == null && file.isLocalRange(start, end);
@@ -62,8 +67,8 @@ public final class RecordBatch {
 
         private void acceptPages(MemorySegment content) {
             if (RecordPages.areValid(records.seed, start, content)) {
-                pages.reset();
-                pages.appendPages(content);
+                resetPages();
+                appendPages(content);
                 deliverRecords();
             }
         }
@@ -73,13 +78,26 @@ public final class RecordBatch {
                 if (!isCached) {
                     records.content.loadRange(start, end);
                 }
-                pages.reset();
-                records.readPages(start, end, pages::appendPages);
+                resetPages();
+                records.readPages(start, end, this::appendPages);
             } catch (LivemirrorException e) {
                 skipOrThrow(records, e);
                 return;
             }
             deliverRecords();
+        }
+
+        private void resetPages() {
+            pages.reset();
+            appendedEnd = start;
+        }
+
+        private void appendPages(MemorySegment content) {
+            pages.appendPages(content);
+            if (records.pooledPages != null) {
+                records.pooledPages.offerPages(appendedEnd, content);
+            }
+            appendedEnd += content.byteSize();
         }
 
         private void deliverRecords() {

@@ -89,12 +89,10 @@ public final class RecordCopy {
         ColumnVector vector = values.toVector();
         if (vector instanceof LongVector longs) {
             writer.addIntegers(fieldIndex, longs);
+        } else if (vector instanceof DictionaryVector coded) {
+            writer.addCodes(fieldIndex, coded);
         } else {
-            writer.addStrings(
-                    fieldIndex,
-                    Vectors.toBytes(vector, rowCount),
-                    RecordLayout.LITERAL,
-                    vector instanceof DictionaryVector coded ? coded.codes() : null);
+            writer.addStrings(fieldIndex, Vectors.toBytes(vector, rowCount), RecordLayout.LITERAL, null);
         }
     }
 
@@ -109,7 +107,8 @@ public final class RecordCopy {
                 file,
                 pool,
                 content,
-                new PagedRange(content, pool, index.offset(), index.size(), true, index.checksum(), "the index"));
+                new PagedRange(content, pool, index.offset(), index.size(), true, index.checksum(), "the index"),
+                new PooledPages(pool, index.offset()));
         if (records.seed != file.getFooterChecksum()) {
             records.releasePages();
             throw content.createCorruptionError("it belongs to another data file");

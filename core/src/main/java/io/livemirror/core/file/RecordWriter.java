@@ -8,6 +8,7 @@ import io.livemirror.core.encoding.EncodedColumn;
 import io.livemirror.core.memory.ByteArrays;
 import io.livemirror.core.memory.Layouts;
 import io.livemirror.core.vector.BytesVector;
+import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -109,6 +110,23 @@ final class RecordWriter {
         stringBytes = end;
     }
 
+    /** Stores every value as its code in the dictionary of the file's column. */
+    void addCodes(int fieldIndex, DictionaryVector vector) {
+        startStrings(fieldIndex, 0);
+        int[] codes = vector.codes();
+        boolean[] nulls = vector.nulls();
+        int end = stringBytes;
+        for (int row = 0; row < rowCount; row++) {
+            int start = end;
+            int tag = nulls != null && nulls[row]
+                    ? RecordLayout.NULL_TAG
+                    : codes[row] << RecordLayout.KIND_BITS | RecordLayout.DICTIONARY_CODE;
+            end = RecordLayout.writeVarint(tag, strings, end);
+            recordSizes[row] += end - start;
+        }
+        stringBytes = end;
+    }
+
     /** Marks the block's values of a string field as stored only in their column. */
     void addAbsentStrings(int fieldIndex) {
         startStrings(fieldIndex, 0);
@@ -144,6 +162,10 @@ final class RecordWriter {
                 ByteArrays.putShort(page, 0, (short) pageOffset);
             }
             startedCount++;
+            if (recordSizes[row] + MAX_TAG_BYTES <= CHECKSUM_OFFSET - pageOffset) {
+                copyWholeRecord(row);
+                continue;
+            }
             appendBytes(sizeBytes, 0, RecordLayout.writeVarint(recordSizes[row], sizeBytes, 0));
             for (int fieldIndex = 0; fieldIndex < cursors.length; fieldIndex++) {
                 int start = cursors[fieldIndex];
@@ -155,6 +177,24 @@ final class RecordWriter {
         Arrays.fill(page, pageOffset, CHECKSUM_OFFSET, (byte) 0);
         writePage();
         return position;
+    }
+
+    /** Appends a record that fits the current page. */
+    private void copyWholeRecord(int row) {
+        int offset = RecordLayout.writeVarint(recordSizes[row], page, pageOffset);
+        for (int fieldIndex = 0; fieldIndex < cursors.length; fieldIndex++) {
+            int start = cursors[fieldIndex];
+            int end = RecordLayout.skipString(strings, start);
+            if (end - start == 1) {
+                page[offset] = strings[start];
+            } else {
+                ByteArrays.copyPadded(strings, start, page, offset, end - start);
+            }
+            offset += end - start;
+            cursors[fieldIndex] = end;
+        }
+        ByteArrays.copyPadded(fixedParts, row * layout.fixedBytes, page, offset, layout.fixedBytes);
+        pageOffset = offset + layout.fixedBytes;
     }
 
     private void appendBytes(byte[] source, int start, int length) throws IOException {

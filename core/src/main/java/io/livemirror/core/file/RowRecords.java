@@ -35,6 +35,8 @@ public final class RowRecords {
     final CheckedFile content;
     final RecordLayout layout;
     final int seed;
+    /** Null for a file's own records, whose pages have few rows each. */
+    final @Nullable PooledPages pooledPages;
 
     private final long id = NEXT_ID.getAndIncrement();
     private final DataFile file;
@@ -51,7 +53,9 @@ public final class RowRecords {
     /** The pages that have a record, and the first row that starts in them. */
     record Location(long start, long end, int firstRowIndex) {}
 
-    RowRecords(DataFile file, BufferPool pool, CheckedFile content, PagedRange index) {
+    RowRecords(
+            DataFile file, BufferPool pool, CheckedFile content, PagedRange index, @Nullable PooledPages pooledPages) {
+        this.pooledPages = pooledPages;
         this.file = file;
         this.pool = pool;
         this.content = content;
@@ -289,8 +293,11 @@ public final class RowRecords {
         }
     }
 
-    /** Lets the pool reuse the memory of the index. */
+    /** Lets the pool reuse the memory of the index and the pages. */
     public void releasePages() {
+        if (pooledPages != null) {
+            pooledPages.markClosed();
+        }
         index.releasePages();
     }
 }

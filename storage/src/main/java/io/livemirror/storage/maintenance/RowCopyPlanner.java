@@ -116,7 +116,7 @@ final class RowCopyPlanner {
             return false;
         }
 
-        boolean isRecent = RowCopyDemand.isRecent(group, table.getNextRowId());
+        boolean isRecent = group.getEndRowId() > table.getNextRowId() - RowCopyDemand.MAX_RECENT_ROW_ID_COUNT;
         return file.computeLoadCost(columnIds)
                 >= (demand.isCold() && !isRecent ? MIN_FURTHER_LOAD_COST : MIN_LOAD_COST);
     }

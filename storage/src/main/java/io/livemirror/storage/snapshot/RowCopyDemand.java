@@ -17,7 +17,7 @@ public final class RowCopyDemand {
     private static final long EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     /** The newest rows are changed so often that their blocks are worth loading, and their files are soon rewritten. */
-    private static final int MAX_RECENT_ROW_ID_COUNT = 1 << 21;
+    public static final int MAX_RECENT_ROW_ID_COUNT = 1 << 21;
 
     private static final int RECENT_ROW_DIVISOR = 8;
 
@@ -66,7 +66,7 @@ public final class RowCopyDemand {
         isCold = newIsCold;
     }
 
-    public static boolean isRecent(RowGroup group, long nextRowId) {
+    private static boolean isRecent(RowGroup group, long nextRowId) {
         return group.getEndRowId() > nextRowId - Math.min(MAX_RECENT_ROW_ID_COUNT, nextRowId / RECENT_ROW_DIVISOR);
     }
 
