@@ -16,12 +16,14 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's state for repeated {@linkplain JoinAggregate aggregates over joins}: each query's partial aggregates, and the logs and shard
- * keys that queries share. Each is freed when it has been idle. Thread-safe.
+ * keys that queries share. Each is freed when it has been idle, or when a query needs its memory. Thread-safe.
  */
 public final class JoinCache {
     private static final int MAX_QUERY_COUNT = 1024;
@@ -32,7 +34,7 @@ public final class JoinCache {
             CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Runnable::run);
 
     private static volatile JoinCache shared =
-            new JoinCache(new MemoryPool(HeapShare.QUERIES.getBytes()), Clock.SYSTEM);
+            createCache(new MemoryPool(HeapShare.QUERIES.getBytes()), Clock.SYSTEM);
 
     /**
      * Dashboards take turns for their long scans. If they shared the cores, all could end after the log has dropped the changes since their
@@ -54,10 +56,17 @@ public final class JoinCache {
 
     private record Used<T>(T value, long useNanos) {}
 
-    /** The cache reserves its memory in {@code queryMemory}. */
-    private JoinCache(MemoryPool queryMemory, Clock clock) {
-        memory = JoinCacheMemory.of(queryMemory);
+    private JoinCache(JoinCacheMemory memory, Clock clock) {
+        this.memory = memory;
         this.clock = clock;
+    }
+
+    /** Returns a cache that reserves its memory in {@code queryMemory}, and gives it up for a query that would otherwise fail. */
+    static JoinCache createCache(MemoryPool queryMemory, Clock clock) {
+        JoinCache cache = new JoinCache(JoinCacheMemory.of(queryMemory), clock);
+        queryMemory.getNativePool().setCacheEvictor(cache::evictNativeBytes);
+        queryMemory.setCacheEvictor(cache::evictHeapBytes);
+        return cache;
     }
 
     /** History ids are unique in the process, so all its queries share one cache. */
@@ -66,7 +75,7 @@ public final class JoinCache {
     }
 
     static void replaceShared(MemoryPool queryMemory) {
-        shared = new JoinCache(queryMemory, Clock.SYSTEM);
+        shared = createCache(queryMemory, Clock.SYSTEM);
     }
 
     /** Records a run of {@code aggregate}. Returns null if it is the first and not {@code isPresumedRepeated}, or the query has too large constants. */
@@ -136,6 +145,37 @@ public final class JoinCache {
         isMaintenanceScheduled = false;
         if (!(useNanosByQuery.isEmpty() && logs.isEmpty() && owners.isEmpty())) {
             scheduleMaintenance();
+        }
+    }
+
+    private synchronized void evictNativeBytes(long byteCount) {
+        BooleanSupplier isExcessive = createExcessTest(memory.nativeMemory(), byteCount);
+        evictEntries(logs, JoinLog::tryClose, isExcessive);
+        evictEntries(owners, ShardKeyOwners::tryClose, isExcessive);
+    }
+
+    private synchronized void evictHeapBytes(long byteCount) {
+        BooleanSupplier isExcessive = createExcessTest(memory.heap(), byteCount);
+        while (!useNanosByQuery.isEmpty() && isExcessive.getAsBoolean()) {
+            evictOldestQuery();
+        }
+        evictEntries(logs, JoinLog::tryClose, isExcessive);
+    }
+
+    /** Returns a test of whether {@code pool} has yet to free {@code byteCount} bytes. It is false if the pool does not hold that many. */
+    private static BooleanSupplier createExcessTest(MemoryPool pool, long byteCount) {
+        long maxBytes = pool.getReservedBytes() - byteCount;
+        return () -> maxBytes >= 0 && pool.getReservedBytes() > maxBytes;
+    }
+
+    /** Evicts the least recently used entries first. */
+    private static <K, V> void evictEntries(Map<K, Used<V>> entries, Predicate<V> closer, BooleanSupplier isExcessive) {
+        List<K> keys = entries.entrySet().stream()
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().useNanos))
+                .map(Map.Entry::getKey)
+                .toList();
+        for (K key : keys) {
+            entries.computeIfPresent(key, (_, used) -> isExcessive.getAsBoolean() && closer.test(used.value) ? null : used);
         }
     }
 

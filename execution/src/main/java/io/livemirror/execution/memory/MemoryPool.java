@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public final class MemoryPool {
     private final @Nullable MemoryPool nativePool;
 
     private volatile Runnable growthListener = () -> {};
+    private volatile LongConsumer cacheEvictor = _ -> {};
     private volatile Supplier<List<? extends MemoryHolder>> holderLister = List::of;
 
     private enum Resource {
@@ -148,6 +150,28 @@ public final class MemoryPool {
     public void setHolderLister(Supplier<List<? extends MemoryHolder>> lister) {
         holderLister = lister;
         getNativePool().holderLister = lister;
+    }
+
+    /** Tells a node's pool how to free a given number of bytes that a cache has reserved in it. */
+    public void setCacheEvictor(LongConsumer evictor) {
+        cacheEvictor = evictor;
+    }
+
+    /** Evicts the cached bytes that keep {@code request} out of the node's pool, and returns whether it has freed any. */
+    boolean tryEvictCache(Request request) {
+        MemoryPool pool = this;
+        for (; pool.parent != null; pool = pool.parent) {
+            if (pool.hasOwnLimit() && !pool.fitsRole(request, this, getOwnRoleBytes())) {
+                return false;
+            }
+        }
+        long maxBytes = pool.computeMaxBytes(request, 0);
+        long requiredBytes = getOwnRoleBytes() + request.byteCount;
+        long previousBytes = pool.unownedBytes.get();
+        if (requiredBytes <= maxBytes) {
+            pool.cacheEvictor.accept(previousBytes + requiredBytes - maxBytes);
+        }
+        return pool.unownedBytes.get() < previousBytes;
     }
 
     public MemoryReservation createReservation() {
@@ -263,13 +287,17 @@ public final class MemoryPool {
 
     private boolean fitsWithoutOtherRoles(Request request, long roleBytes) {
         for (MemoryPool pool = this; pool != null; pool = pool.parent) {
-            long retainedBytes =
-                    pool.isAboveRoleOf(this) ? pool.unownedBytes.get() + roleBytes : pool.getReservedBytes();
-            if (retainedBytes + request.byteCount > pool.computeMaxBytes(request, 0)) {
+            if (!pool.fitsRole(request, this, roleBytes)) {
                 return false;
             }
         }
         return rolePool != null;
+    }
+
+    /** Returns whether this pool has room for {@code request} of {@code origin} beside {@code roleBytes} and the bytes of no role. */
+    private boolean fitsRole(Request request, MemoryPool origin, long roleBytes) {
+        long retainedBytes = isAboveRoleOf(origin) ? unownedBytes.get() + roleBytes : getReservedBytes();
+        return retainedBytes + request.byteCount <= computeMaxBytes(request, 0);
     }
 
     void release(long byteCount) {

@@ -52,7 +52,7 @@ public final class MemoryReservation implements AutoCloseable {
 
     /**
      * Sets the size of a structure that cannot spill. If other roles hold the memory, it {@linkplain MemoryWait waits}. If it would not
-     * fit without them either, it fails with SQLSTATE 53200 and names the {@code purpose}.
+     * fit without them and without the cache either, it fails with SQLSTATE 53200 and names the {@code purpose}.
      */
     public void resize(long byteCount, String purpose) {
         if (byteCount <= reservedBytes) {
@@ -64,11 +64,13 @@ public final class MemoryReservation implements AutoCloseable {
                 quota.resize(byteCount, purpose);
             }
             MemoryPool.Request request = createRequest(byteCount, false);
-            if (pool.tryReserve(request) != null && !MemoryWait.waitForReservation(pool, request)) {
-                throw new LivemirrorException(
-                        SqlState.OUT_OF_MEMORY,
-                        "out of memory: %s needs %d bytes, with %s"
-                                .formatted(purpose, byteCount, pool.describeUsage()));
+            while (pool.tryReserve(request) != null && !MemoryWait.waitForReservation(pool, request)) {
+                if (!pool.tryEvictCache(request)) {
+                    throw new LivemirrorException(
+                            SqlState.OUT_OF_MEMORY,
+                            "out of memory: %s needs %d bytes, with %s"
+                                    .formatted(purpose, byteCount, pool.describeUsage()));
+                }
             }
             reservedBytes = byteCount;
         } finally {
