@@ -48,3 +48,17 @@ These runs had 4 million rows and 8 clients, on four cores of a busy machine. No
 - Nothing refreshes a join in the background. Storage keeps changes for a minute at most, so a dashboard with a longer interval scans.
 - Outer joins and semi-joins of two large tables use only the proof. Their rows depend on all rows of a key, which a chunk does not list.
 - Queries that differ in a constant each read all changed pairs. Families would divide that by five in the benchmark.
+
+## An independent check
+
+About 90 queries were compared with `aggregate_cache = off` on three nodes: all join types, self-joins, `DISTINCT`, extrema, grouping sets, windows and joins above the aggregate, subqueries, empty and moving time
+ranges, and keys of the types `bigint`, `numeric(30, 2)`, `char` and `timestamptz`. The history had excluded sources, a single source, a key in two sources, an old snapshot, a truncation and a changed reference table.
+No answer differed. Unnormalized `jsonb` cannot be stored, because a node validates it on ingestion. Reading found these:
+
+- **The cache could make other queries fail.** It kept up to half of the native budget for two minutes, and nothing took that back. A reservation that would fail now evicts the least recently used entries, if that makes it fit.
+- **A proof does not notice that `admin recover` has discarded rows,** whose ids are then used again. It matters only if every node of the stage has kept its keys through the recovery, and one of those rows puts a key in two sources.
+  This is neither reproduced nor fixed. It needs a number that each recovery raises, in the pin.
+
+A tenant's aggregate took 0.65 ms of CPU time on one node with 48 sources (a fifth of it in index searches, with no other large part), against 2.5 ms on three saturated nodes. It was sent like a cached dashboard:
+to every node, with standby sources, and after a wait of up to 10 ms for each usual replica. It now goes to the fewest nodes, like other lookups, if the gateway's replica finds the index selective and the last run has scanned few rows.
+On three nodes that is one remote fragment instead of two. The gain in CPU time is not measured, because the machine was overloaded.

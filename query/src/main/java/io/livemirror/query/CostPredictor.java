@@ -1,5 +1,6 @@
 package io.livemirror.query;
 
+import io.livemirror.catalog.Catalog;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.core.error.LivemirrorException;
@@ -14,11 +15,13 @@ import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.execution.scan.KeyLookups;
 import io.livemirror.execution.scan.PinnedSource;
 import io.livemirror.execution.scan.PruningSample;
+import io.livemirror.execution.scan.TableScans;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** Gives {@link QueryCosts} the rows and the nodes that a request reads. */
 record CostPredictor(QueryNode node, ServingStores stores, QueryCosts costs) {
@@ -60,35 +63,47 @@ record CostPredictor(QueryNode node, ServingStores stores, QueryCosts costs) {
         return count.get();
     }
 
-    /** One of this node's replicas stands for all sources. Returns 1 if it has none, or the sample could wait for the object store. */
     private double estimateScannedFraction(TableScan scan, QueryRequest request) {
         Expression filter = scan.filter();
         if (filter == null
                 || countRows(scan, request) < MIN_SAMPLED_ROW_COUNT
-                || node.downloads().mayScanDownload()
                 || Expressions.containsNode(filter, GatewayQuery::isSnapshotFunctionCall)
                 || Expressions.containsNode(filter, ExpressionProperties::isSideEffectNode)) {
             return 1;
         }
+        return readLocalReplica(
+                source -> PruningSample.estimateScannedFraction(
+                        new TableScan(
+                                scan.table(),
+                                scan.columnIds(),
+                                scan.outputColumnCount(),
+                                ConstantFolder.foldForExecution(filter, request.evaluationContext())),
+                        source),
+                1.0);
+    }
+
+    /** Returns whether a secondary index leaves a scan of {@code fragmentPlan} so few rows that its aggregate is not cached. */
+    boolean hasSelectiveScan(PlanNode fragmentPlan, Catalog catalog) {
+        return FragmentRunner.listScans(fragmentPlan).stream()
+                .anyMatch(scan -> KeyLookups.isLookup(
+                                scan, catalog.listIndexedColumnIds(scan.table().id()))
+                        && readLocalReplica(source -> TableScans.isSelective(scan, source), false));
+    }
+
+    /** One of this node's replicas stands for all sources. Returns {@code fallback} if it has none, or a read could wait for the object store. */
+    private <T> T readLocalReplica(Function<PinnedSource, T> reader, T fallback) {
         Map.Entry<Integer, SourceStore> replica = stores.getStores().firstEntry();
-        if (replica == null) {
-            return 1;
+        if (replica == null || node.downloads().mayScanDownload()) {
+            return fallback;
         }
         SourceStore store = replica.getValue();
         long watermark = store.getWatermark();
         try (SnapshotPin pin = store.pinSnapshot(
                 watermark == SourceWatermark.FINISHED_WATERMARK ? Clock.SYSTEM.getWallMicros() : watermark)) {
-            TableScan bound = new TableScan(
-                    scan.table(),
-                    scan.columnIds(),
-                    scan.outputColumnCount(),
-                    ConstantFolder.foldForExecution(filter, request.evaluationContext()));
-            return pin == null
-                    ? 1
-                    : PruningSample.estimateScannedFraction(bound, new PinnedSource(replica.getKey(), "", pin));
+            return pin == null ? fallback : reader.apply(new PinnedSource(replica.getKey(), "", pin));
         } catch (LivemirrorException _) {
             // The scan reports a damaged replica or a changed column, or reads another replica.
-            return 1;
+            return fallback;
         }
     }
 }

@@ -427,6 +427,7 @@ final class GatewayQuery {
                     snapshot,
                     replicas,
                     new SplitAssigner(replicas, services.workers, services.remoteFragments, request),
+                    services.predictor,
                     runtime,
                     request,
                     estimateScannedRowCount(),

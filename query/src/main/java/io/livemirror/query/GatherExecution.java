@@ -105,6 +105,7 @@ final class GatherExecution {
             QuerySnapshot snapshot,
             ReplicaChooser replicas,
             SplitAssigner assigner,
+            CostPredictor predictor,
             QueryRuntime runtime,
             QueryRequest request,
             long lastScannedRowCount,
@@ -174,7 +175,7 @@ final class GatherExecution {
         isSmall = !mode.isLong()
                 && !isStage
                 && (query.isCheap || fragment.broadcasts().isEmpty())
-                && hasOnlySmallScans(fragment.plan(), query, false);
+                && (hasOnlySmallScans(fragment.plan(), query, false) || isSelectiveLookup());
 
         if (isSmall) {
             runtime.task().markSmallInput();
@@ -204,6 +205,14 @@ final class GatherExecution {
         }
         return PlanNodes.getInputs(plan).stream()
                 .allMatch(input -> hasOnlySmallScans(input, query, isAggregated || plan instanceof PlanNode.Aggregate));
+    }
+
+    /** An aggregate of one tenant's rows has no cache on the usual replicas, so it needs neither all of them nor to wait for them. */
+    private boolean isSelectiveLookup() {
+        return query.lastScannedRowCount != QueryCosts.UNKNOWN_ROW_COUNT
+                && query.lastScannedRowCount
+                        <= (long) MAX_SMALL_ROW_COUNT * snapshot.getSources().size()
+                && query.predictor.hasSelectiveScan(fragment.plan(), query.request.catalog());
     }
 
     private List<SourceDefinition> listSources() {

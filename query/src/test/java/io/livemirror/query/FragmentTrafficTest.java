@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.livemirror.catalog.Placement;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.snapshot.SnapshotOptions;
+import io.livemirror.core.type.DataType;
+import io.livemirror.execution.expression.ComparisonOperator;
+import io.livemirror.execution.expression.Expression;
+import io.livemirror.execution.expression.Literal;
 import io.livemirror.execution.plan.PlanNode;
+import io.livemirror.protocol.change.ChangeRow;
+import io.livemirror.storage.IndexedColumns;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -24,6 +30,39 @@ final class FragmentTrafficTest extends QueryTestBase {
         estimatedRowCount = 30;
         assertIdRange(startQuery(ALL_ROWS), 30);
         assertThat(listMessages(MessageType.START)).hasSize(1);
+    }
+
+    /** Each source has 1,000 rows with the payload "common", and one with "p0". Only a repeated aggregate of the former is cached. */
+    @ParameterizedTest
+    @CsvSource({"p0, 3, 1", "common, 3000, 2"})
+    void selectiveAggregateIsReadOnTheFewestNodes(String payload, int groupCount, int expectedNodeCount)
+            throws InterruptedException {
+        isAggregateCacheEnabled = true;
+        cluster.insertRows(1000, 10, 1);
+        ChangeRow row = new ChangeRow(TestQueryCluster.TABLE);
+        for (int sourceId : TestQueryCluster.IDS) {
+            cluster.commitTransaction(sourceId, 2000, builder -> {
+                for (int index = 1; index <= 1000; index++) {
+                    row.setLong(0, -3L * index - sourceId);
+                    row.setText(1, "common");
+                    builder.insert(row);
+                }
+            });
+        }
+        IndexedColumns index = cluster.createPayloadIndex();
+        waitUntil(() -> cluster.getStore(1, 1).getIndexProgress(index).entryCount() == 1010);
+        Expression filter = new Expression.Comparison(
+                ComparisonOperator.EQUAL, new Expression.ColumnReference(1, DataType.TEXT), Literal.ofText(payload));
+        PlanNode scan = new PlanNode.TableScan(TestQueryCluster.TABLE, List.of(0, 1), 1, filter);
+        PlanNode plan = new PlanNode.Gather(
+                new PlanNode.Aggregate(scan, PlanNode.Aggregate.Step.PARTIAL, List.of(0), List.of()), null, false);
+        assertThat(readIds(startQuery(plan))).hasSize(groupCount);
+        cluster.network.sentMessages.clear();
+        assertThat(readIds(startQuery(plan))).hasSize(groupCount);
+        assertThat(listMessages(MessageType.RESULT).stream()
+                        .map(TestNetwork.Message::senderId)
+                        .distinct())
+                .hasSize(expectedNodeCount);
     }
 
     @Test

@@ -6,6 +6,8 @@ import io.livemirror.catalog.GatewayCatalogs;
 import io.livemirror.catalog.NodeDefinition;
 import io.livemirror.catalog.Placement;
 import io.livemirror.catalog.SourceDefinition;
+import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.WritableTable;
 import io.livemirror.cluster.source.ClusterWatermarks;
 import io.livemirror.cluster.source.ServingStores;
 import io.livemirror.cluster.source.SourceWatermark;
@@ -26,6 +28,7 @@ import io.livemirror.protocol.change.ChangeBatchBuilder;
 import io.livemirror.protocol.change.ChangeBatchCodec;
 import io.livemirror.protocol.change.ChangeRow;
 import io.livemirror.protocol.transport.FeatureRange;
+import io.livemirror.storage.IndexedColumns;
 import io.livemirror.storage.SnapshotPin;
 import io.livemirror.storage.SourceStore;
 import io.livemirror.storage.StorageConfiguration;
@@ -228,6 +231,16 @@ final class TestQueryCluster implements ClusterWatermarks, GatewayCatalogs, Auto
 
     void raiseFeatureLevel() {
         updateCatalog(editor -> IDS.forEach(nodeId -> editor.registerFeatures(nodeId, FeatureRange.SUPPORTED)));
+    }
+
+    /** Indexes the column {@code payload}, and returns it. The replicas build the index in the background. */
+    IndexedColumns createPayloadIndex() {
+        updateCatalog(editor -> {
+            editor.putTable(
+                    new TableDefinition(TABLE, List.of(), TABLE.columns().size()));
+            editor.setIndexes(TABLE.id(), List.of(new WritableTable.Index("item_payload", List.of(1), false)));
+        });
+        return catalog.indexes().getFirst().resolveColumns(catalog);
     }
 
     void dropSource(int sourceId) {

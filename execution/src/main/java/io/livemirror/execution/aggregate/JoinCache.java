@@ -33,8 +33,7 @@ public final class JoinCache {
     private static final Executor MAINTENANCE_TIMER =
             CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Runnable::run);
 
-    private static volatile JoinCache shared =
-            createCache(new MemoryPool(HeapShare.QUERIES.getBytes()), Clock.SYSTEM);
+    private static volatile JoinCache shared = createCache(new MemoryPool(HeapShare.QUERIES.getBytes()), Clock.SYSTEM);
 
     /**
      * Dashboards take turns for their long scans. If they shared the cores, all could end after the log has dropped the changes since their
@@ -175,7 +174,8 @@ public final class JoinCache {
                 .map(Map.Entry::getKey)
                 .toList();
         for (K key : keys) {
-            entries.computeIfPresent(key, (_, used) -> isExcessive.getAsBoolean() && closer.test(used.value) ? null : used);
+            entries.computeIfPresent(
+                    key, (_, used) -> isExcessive.getAsBoolean() && closer.test(used.value) ? null : used);
         }
     }
 

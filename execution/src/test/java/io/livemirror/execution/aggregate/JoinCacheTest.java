@@ -3,11 +3,11 @@ package io.livemirror.execution.aggregate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.livemirror.core.thread.ResourceShare;
 import io.livemirror.core.time.Clock;
 import io.livemirror.execution.memory.MemoryPool;
 import io.livemirror.execution.memory.MemoryReservation;
 import io.livemirror.execution.memory.QueryOwner;
-import io.livemirror.core.thread.ResourceShare;
 import io.livemirror.execution.memory.RoleMemories;
 import java.util.List;
 import java.util.Random;
@@ -29,7 +29,8 @@ class JoinCacheTest {
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             for (int batch = 0; batch < BATCH_COUNT; batch++) {
                 cache.getOwners(List.of(), partition, PARTITION_COUNT)
-                        .addKeys(0, random.longs(BATCH_KEY_COUNT).toArray(), new long[BATCH_KEY_COUNT], BATCH_KEY_COUNT);
+                        .addKeys(
+                                0, random.longs(BATCH_KEY_COUNT).toArray(), new long[BATCH_KEY_COUNT], BATCH_KEY_COUNT);
             }
         }
         assertThat(getNativeBytes()).isBetween(LIMIT_BYTES * 3 / 10, LIMIT_BYTES / 2);
