@@ -21,5 +21,5 @@ These are the [leads](leads-after-0.5.0.md) and [suspicions](suspected-in-0.5.0.
 | Through Kafka, gh-ost ends a grant, and a column that takes an excluded name is dropped | Both only hide data. Not changed. | Read |
 | A view fails after `FINISH FORCE` or a backfill before `RESUME`; an anomaly after cascades; Debezium stops | Refusals or counts, with no wrong row | Read |
 | `source load` and defaults during an upgrade from before 0.5.0 | No longer possible beside this release | |
-
-**Neither reproduced nor refuted:** put-backs that deviate from the procedure (an empty node that starts first, a kill inside a put), and a restored disk under a fast clock whose files get a `chown` after the clock's correction.
+| Put-backs that deviate from the procedure | [Not reproduced](leads-of-queries.md). | `operator/put_back_survives_deviations.py` |
+| A disk is restored under a fast clock, and its files get a `chown` after the clock's correction | True, and not fixed: if the id file also keeps its inode, the node does not recognize the disk as old. The files have the times of a write and a rename after a clock has stepped back, which must not count as a restore. No loss was derived from it. | Read: the last case of `FileTimesTest` |

@@ -26,3 +26,12 @@ In each case the harmless history and the leak leave the same evidence, so no fu
 
 **What remains.** `UnprovenColumns`, `OrphanedTables` and the ambiguity of `TableSuccession` still compare names. They only refuse answers that could lack a shard's values, and decide no right.
 The values of an excluded column are stored, unreadable, if a gap has given them a mirrored name.
+
+**An independent test** on real servers found no leak, and no needless confirmation:
+
+| Source | A role never read the other table's rows | No confirmation was needed |
+| --- | --- | --- |
+| PostgreSQL | Swaps with an unpublished, an excluded or a mirrored table, in one or several transactions, on one of two shards or during an outage. A grant to `PUBLIC`, a view, a refresh, a subscription, and queries on three gateways during the swap. Afterwards a change of the key or its type, a rename, a restart, `FINISH`, and a named snapshot from before the confirmation. | `VACUUM FULL`, `CLUSTER`, `TRUNCATE`, rewrites, a new key, `SET LOGGED`, renames, `RELOAD` |
+| MySQL | Exchanges, a detour through another database or gh-ost's names, pt-online-schema-change's cut-over, `CREATE TABLE ... SELECT`, a copy without a key, and an exchange in a purged log | `OPTIMIZE`, table copies, `CONVERT TO`, `PARTITION BY`, a new key, `TRUNCATE`, `RELOAD`, a failover, a rebuild during an outage |
+
+An excluded column that was renamed before an unseen rebuild failed a superuser's queries too, and `DROP COLUMN` before the confirmation removed it.

@@ -14,7 +14,19 @@
 The comparison reads up to 8 keys of each source, and hashes the rows with those keys on all sources. Only sources that are still equal are counted, and only those with equal counts are hashed whole.
 A sharded table therefore costs two short queries at any size. The result holds until a source commits. After that it is repeated within a budget of 1% of the time per table and gateway, with a burst of 1.2 s, and at least every 10 s.
 
-A shard key counts as a declaration, because it states that a row's values determine its source. A distinct table of over a million rows is compared only every 10 s.
+A shard key counts as a declaration, because it states that a row's values determine its source. A distinct table of over a million rows is compared at most every 10 s and 1% of the time, in the background.
 
-**What remains.** Copies that differ in one value, such as a `created_at` of their own, are not refused. Under load, a table that becomes a copy can be joined for up to 10 s.
+**An independent test** on PostgreSQL shards found four faults, which are fixed:
+
+| Fault | Evidence | Fix |
+| --- | --- | --- |
+| With a composite key, each comparison scanned the whole table, and tested each row against up to 384 keys. The primary index serves no list of rows. | `EXPLAIN ANALYZE` of that condition with three keys: 2,000,000 rows scanned, against 6 | One list of values per column, or one lookup per key if they have too many combinations (`CopyDetectorTest`) |
+| The query that found the result outdated waited for the next one, also a dashboard. | Read | A query with `max_staleness`, a subscription and a join with a large table start it in the background. Only a gateway's first join waits, and a dashboard on a small table after an idle minute. |
+| A comparison of a half-loaded copy admitted joins after the load. One of a late source was never outdated by that source's older commits. | Read; `UnpublishedTableTest.comparisonBeforeTheLoadOfACopyAdmitsNoDashboard` | The result has a timestamp per source, and is void before the end of the table's load there. |
+| A view with an unused `_source` column turned the check off. | A count of 2 instead of a refusal | The plan's scans decide, instead of the query's text. |
+
+Without a find: keys of `NaN`, `infinity`, dates before Christ, enums, `inet` and inheritance children; columns without an equality; views, cursors, prepared statements, materialized views, `IN`, `NOT IN`, `EXISTS` and scalar subqueries;
+`SET SHARDED` through a change of the key. The comparison has not been timed with 48 sources. The benchmark's joins do not run it, because they have a shard key or join on `_source`, except `HubReconciliationQuery` and `CrossSourceJoinQuery`.
+
+**What remains.** A key with a column that the index does not serve, such as a `float8`, still costs a scan of the key's columns. A role learns from the refusal that two sources have equal rows, also if a policy hides them. Copies that differ in one value, such as a `created_at` of their own, are not refused. Under load, a table that becomes a copy can be joined for up to 10 s.
 A transaction's older snapshot can be judged by a newer comparison.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.livemirror.distribution.fixture.Sql;
 import io.livemirror.distribution.fixture.TestCluster;
 import java.sql.Connection;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -20,11 +21,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Three sources have one parcel each. The first two have equal copies of depot. */
 class UndeclaredCopiesTest {
     private static final List<String> SOURCE_NAMES = List.of("east", "west", "north");
+    private static long startSeconds;
     private static TestCluster cluster;
     private static int sequence;
 
     @BeforeAll
     static void startCluster() throws Exception {
+        startSeconds = Instant.now().getEpochSecond() - 3600;
         cluster = new TestCluster();
         cluster.execute("""
                 CREATE TABLE parcel (id int PRIMARY KEY, note text); CREATE TABLE depot (id int PRIMARY KEY, note text);
@@ -49,6 +52,9 @@ class UndeclaredCopiesTest {
                 "SELECT (SELECT count(*) FROM depot d WHERE d.id = p.id) FROM parcel p",
                 "SELECT * FROM parcel p, LATERAL (SELECT note FROM depot WHERE id >= p.id LIMIT 2) d",
                 "WITH d AS MATERIALIZED (TABLE depot) SELECT * FROM parcel JOIN d USING (id) JOIN d e USING (id)",
+                "SELECT count(*) FROM parcel JOIN (SELECT *, _source AS shard FROM depot) d USING (id)",
+                "SELECT count(*) FROM parcel p JOIN depot USING (id) WHERE p._source = 'east'",
+                "SELECT count(*) FROM parcel p JOIN depot d USING (id) JOIN parcel q ON q.id = d.id AND q._source = p._source",
                 "CREATE TEMP TABLE result AS SELECT id FROM parcel JOIN depot USING (id)"
             })
     void joinWithCopiesFails(String sql) {
@@ -62,6 +68,9 @@ class UndeclaredCopiesTest {
                 "SELECT count(*) FROM parcel JOIN (SELECT DISTINCT id FROM depot) d USING (id)",
                 "SELECT count(*) FROM parcel p JOIN depot d ON d.id = p.id AND d._source = 'east'",
                 "SELECT count(*) FROM parcel LEFT JOIN depot USING (id, _source)",
+                "SELECT count(*) FROM parcel JOIN (SELECT *, _source AS shard FROM depot) d USING (id) WHERE shard = 'west'",
+                "SELECT count(*) + 2 FROM parcel p JOIN depot d USING (id, _source) WHERE p._source = 'east'",
+                "SELECT count(*) + 1 FROM parcel p JOIN depot d USING (id, _source) JOIN depot e USING (id, _source)",
                 "SELECT DISTINCT id + 2 FROM parcel JOIN depot USING (id)",
                 "SELECT count(*) + 1 FROM depot WHERE id = 1"
             })
@@ -87,6 +96,26 @@ class UndeclaredCopiesTest {
         assertThat(cluster.queryRows(join)).containsExactly("3");
         cluster.execute("ALTER TABLE rate DROP REFERENCE SOURCE");
         assertRefused(join, "rate");
+    }
+
+    @Test
+    void dashboardIsRefusedAfterAComparisonInTheBackground() throws Exception {
+        String join = "SET max_staleness = '24h'; SELECT count(*) FROM parcel JOIN tariff USING (id)";
+        cluster.execute("CREATE TABLE tariff (id int PRIMARY KEY, note text)");
+        insertRows("tariff", 2, (source, _) -> source);
+        cluster.execute(join);
+        insertRows("tariff", 2, (_, _) -> "equal");
+        waitUntil(() -> assertRefused(join, "tariff"));
+        insertRows("tariff", 2, (source, _) -> source);
+        waitUntil(() -> cluster.execute(join));
+    }
+
+    @Test
+    void compositeKeysWithManyCombinationsAreCompared() throws Exception {
+        String join = "SELECT count(*) FROM parcel JOIN route USING (id)";
+        cluster.execute("CREATE TABLE route (id int, note text, PRIMARY KEY (id, note))");
+        insertRows("route", 8, (source, id) -> source.equals("north") ? source + id : "stop " + id);
+        assertRefused(join, "route");
     }
 
     @Test
@@ -129,10 +158,10 @@ class UndeclaredCopiesTest {
                     .mapToObj(id -> "{'op':'insert','table':'%s','row':{'id':%d,'note':'%s'}}"
                             .formatted(tableName, id, notes.apply(source, id).replace("'", "\\u0027")))
                     .toArray(String[]::new);
-            cluster.ingest(source, formatTransaction(sequence, sequence * 1_000_000L, changes))
+            cluster.ingest(source, formatTransaction(sequence, (startSeconds + sequence) * 1_000_000L, changes))
                     .requireSuccess();
         }
-        waitUntil(() -> assertThat(cluster.queryRows("SELECT extract(epoch FROM snapshot_timestamp())::int"))
-                .containsExactly(Integer.toString(sequence)));
+        waitUntil(() -> assertThat(cluster.queryRows("SELECT extract(epoch FROM snapshot_timestamp())::bigint"))
+                .containsExactly(Long.toString(startSeconds + sequence)));
     }
 }

@@ -13,7 +13,9 @@ import io.livemirror.definition.relation.StoredRows;
 import io.livemirror.execution.plan.PlanNodes;
 import io.livemirror.query.QueryRequest;
 import io.livemirror.query.QueryResult;
+import io.livemirror.query.ResultSnapshot;
 import io.livemirror.query.TransactionSnapshot;
+import io.livemirror.storage.ColumnCondition;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -22,10 +24,12 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +40,10 @@ import org.jspecify.annotations.Nullable;
 final class CopyDetector {
     private static final int MAX_KEYS_PER_SOURCE = 8;
     /** The primary index serves a condition with this many values. */
-    private static final int MAX_KEY_COUNT = 1024;
+    private static final int MAX_KEY_COUNT = ColumnCondition.MAX_VALUE_COUNT;
+
+    /** Each key of several columns can need its own scan. */
+    private static final int MAX_COMPOSITE_KEY_COUNT = 48;
 
     private static final int COLUMNS_PER_CHECKSUM = 50;
 
@@ -63,7 +70,7 @@ final class CopyDetector {
     private final SnapshotOptions options;
     private final @Nullable TransactionSnapshot snapshot;
     private final Function<QueryRequest, QueryResult> queryStarter;
-    private long oldestSnapshotMicros = Long.MAX_VALUE;
+    private final Map<Integer, Long> snapshotMicrosBySourceId = new HashMap<>();
 
     CopyDetector(
             Catalog catalog,
@@ -78,9 +85,9 @@ final class CopyDetector {
         this.queryStarter = queryStarter;
     }
 
-    /** Returns the earliest snapshot that {@link #findEqualSources} has read. */
-    long getSnapshotMicros() {
-        return oldestSnapshotMicros;
+    /** Returns the earliest timestamp at which {@link #findEqualSources} has read each source. */
+    Map<Integer, Long> getSnapshotMicrosBySourceId() {
+        return Map.copyOf(snapshotMicrosBySourceId);
     }
 
     /** Returns the largest group of {@code sourceNames} that have the same rows and at least one, or an empty list. */
@@ -88,8 +95,8 @@ final class CopyDetector {
         String checksums = formatChecksums();
         List<List<String>> keys = readKeys(sourceNames);
         List<List<String>> groups =
-                keys.isEmpty() ? List.of() : groupSources(List.of(sourceNames), checksums, formatKeyCondition(keys));
-        groups = groupSources(groupSources(groups, "count(*)", "true"), checksums, "true");
+                keys.isEmpty() ? List.of() : groupSources(List.of(sourceNames), checksums, formatKeyConditions(keys));
+        groups = groupSources(groupSources(groups, "count(*)", List.of("true")), checksums, List.of("true"));
         return groups.stream().max(Comparator.comparingInt(List::size)).orElse(List.of());
     }
 
@@ -97,7 +104,8 @@ final class CopyDetector {
         String items = table.keyColumnIds().stream()
                 .map(columnId -> StoredRows.formatColumnName(columnId) + "::text")
                 .collect(Collectors.joining(", "));
-        int keyCount = Math.clamp(MAX_KEY_COUNT / sourceNames.size(), 1, MAX_KEYS_PER_SOURCE);
+        int maxKeyCount = table.keyColumnIds().size() == 1 ? MAX_KEY_COUNT : MAX_COMPOSITE_KEY_COUNT;
+        int keyCount = Math.clamp(maxKeyCount / sourceNames.size(), 1, MAX_KEYS_PER_SOURCE);
         return queryRows(sourceNames.stream()
                         .map(name -> "(SELECT %s FROM %s WHERE _source = %s LIMIT %d)"
                                 .formatted(items, BindingRegistry.formatName(table), quoteText(name), keyCount))
@@ -107,19 +115,38 @@ final class CopyDetector {
                 .toList();
     }
 
+    /** The primary index serves a list of values for each column, if they have few combinations, but no list of rows. */
+    List<String> formatKeyConditions(List<List<String>> keys) {
+        double combinationCount = IntStream.range(0, table.keyColumnIds().size())
+                .mapToDouble(index -> listValues(keys, index).size())
+                .reduce(1, (first, second) -> first * second);
+        return combinationCount > MAX_KEY_COUNT && table.keyColumnIds().stream().allMatch(this::isIndexed)
+                ? keys.stream().map(key -> formatKeyCondition(List.of(key))).toList()
+                : List.of(formatKeyCondition(keys));
+    }
+
+    /** Returns a condition that accepts each combination of the values of {@code keys}. */
     private String formatKeyCondition(List<List<String>> keys) {
-        String columns = table.keyColumnIds().stream()
-                .map(columnId -> StoredRows.formatColumnName(columnId)
-                        + (INDEXED_KINDS.contains(table.columns()
-                                        .get(table.findColumnIndex(columnId))
-                                        .type()
-                                        .kind())
-                                ? ""
-                                : "::text"))
-                .collect(Collectors.joining(", "));
+        List<Integer> keyIds = table.keyColumnIds();
+        return IntStream.range(0, keyIds.size())
+                .mapToObj(index -> "%s%s IN (%s)"
+                        .formatted(
+                                StoredRows.formatColumnName(keyIds.get(index)),
+                                isIndexed(keyIds.get(index)) ? "" : "::text",
+                                String.join(", ", listValues(keys, index))))
+                .collect(Collectors.joining(" AND "));
+    }
+
+    private static List<String> listValues(List<List<String>> keys, int columnIndex) {
         return keys.stream()
-                .map(key -> key.stream().map(CopyDetector::quoteText).collect(Collectors.joining(", ", "(", ")")))
-                .collect(Collectors.joining(", ", "(" + columns + ") IN (", ")"));
+                .map(key -> quoteText(key.get(columnIndex)))
+                .distinct()
+                .toList();
+    }
+
+    private boolean isIndexed(int columnId) {
+        return INDEXED_KINDS.contains(
+                table.columns().get(table.findColumnIndex(columnId)).type().kind());
     }
 
     /** Returns aggregates that sum 60-bit hashes of the key with a part of the visible columns. */
@@ -137,8 +164,8 @@ final class CopyDetector {
                 .collect(Collectors.joining(", "));
     }
 
-    /** Returns the groups of at least two sources that have equal {@code aggregates} over some rows that meet {@code condition}. */
-    private List<List<String>> groupSources(List<List<String>> groups, String aggregates, String condition) {
+    /** Returns the groups of at least two sources that have equal {@code aggregates} over some rows that meet one of {@code conditions}. */
+    private List<List<String>> groupSources(List<List<String>> groups, String aggregates, List<String> conditions) {
         if (groups.isEmpty()) {
             return groups;
         }
@@ -147,8 +174,11 @@ final class CopyDetector {
                 .map(CopyDetector::quoteText)
                 .collect(Collectors.joining(", "));
         Map<String, List<String>> valuesByName = new HashMap<>();
-        queryRows("SELECT _source, %s FROM %s WHERE _source IN (%s) AND %s GROUP BY 1"
-                        .formatted(aggregates, BindingRegistry.formatName(table), names, condition))
+        String rows = conditions.stream()
+                .map(condition -> "SELECT _source, * FROM %s WHERE _source IN (%s) AND %s"
+                        .formatted(BindingRegistry.formatName(table), names, condition))
+                .collect(Collectors.joining(" UNION ALL "));
+        queryRows("SELECT _source, %s FROM (%s) r GROUP BY 1".formatted(aggregates, rows))
                 .forEach(row -> valuesByName.put(row.getFirst(), row.subList(1, row.size())));
         return groups.stream()
                 .flatMap(group -> group.stream()
@@ -166,8 +196,11 @@ final class CopyDetector {
         List<DataType> types = PlanNodes.getOutputTypes(request.plan());
         List<List<String>> rows = new ArrayList<>();
         try (QueryResult result = queryStarter.apply(request)) {
-            oldestSnapshotMicros =
-                    Math.min(oldestSnapshotMicros, result.waitForSnapshot().orElse(Long.MIN_VALUE));
+            result.waitForSnapshot();
+            ResultSnapshot read = Objects.requireNonNull(result.findSnapshot());
+            read.sources()
+                    .forEach(source -> snapshotMicrosBySourceId.merge(
+                            source.id(), read.timestamps().getMicros(source.id()), Math::min));
             for (Batch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
                 for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
                     List<String> row = new ArrayList<>();

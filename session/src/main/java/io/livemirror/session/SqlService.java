@@ -83,7 +83,7 @@ public final class SqlService implements AutoCloseable {
         systemTables = new SystemTables(statusExchange, environment.resources());
         statistics = new ClusterStatistics(statusExchange, environment.clock());
         samples = new SampleCache(environment.gateway());
-        copies = new UndeclaredCopies(environment.watermarks());
+        copies = new UndeclaredCopies(environment.watermarks(), environment.gateway());
         timeoutTask = timer.scheduleWithFixedDelay(
                 registry::enforceTimeouts,
                 TIMEOUT_CHECK_PERIOD_MILLIS,

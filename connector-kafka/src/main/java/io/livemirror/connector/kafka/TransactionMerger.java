@@ -70,7 +70,6 @@ final class TransactionMerger {
     /** By transaction id, the BEGIN records that no END has followed yet. */
     private final Map<String, List<TopicRecord>> openBegins = new HashMap<>();
 
-    /** By name, the problems of the tables that can have exchanged their names before that snapshot. */
     private final RestartAuditor auditor;
 
     private final DeliveryProof delivery;
@@ -361,7 +360,7 @@ final class TransactionMerger {
         }
     }
 
-    /** No transaction after this gap is applied. If a new snapshot can explain it, the tables keep their rows for the {@link ExchangeDetector}. */
+    /** No transaction after this gap is applied. If a new snapshot can explain it, the tables do not fail. */
     LivemirrorException stopBeforeGap(String problem) throws IOException {
         return stopAtGap(
                 problem,

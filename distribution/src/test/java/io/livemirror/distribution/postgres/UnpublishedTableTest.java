@@ -37,6 +37,16 @@ class UnpublishedTableTest extends TwoShardTestBase {
     }
 
     @Test
+    void comparisonBeforeTheLoadOfACopyAdmitsNoDashboard() throws Exception {
+        String join = "SET max_staleness = '1h'; SELECT count(*) FROM refund a JOIN refund b USING (id)";
+        mirrorSecondShard("");
+        cluster.execute(join);
+        second.execute(CREATE_REFUND, PUBLISH_REFUND);
+        assertRowCount("refund", 2);
+        assertThatThrownBy(() -> cluster.execute(join)).hasMessageContaining("has the same rows");
+    }
+
+    @Test
     void snapshotBeforeTheDropStaysRefused() throws Exception {
         mirrorSecondShard("");
         second.execute(CREATE_REFUND);
