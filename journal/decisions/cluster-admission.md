@@ -30,8 +30,31 @@ A suspended query keeps its memory, so under memory pressure it starts again as 
 
 The scans that build a new dashboard's cache had eight times an analyst's weight for their first second on each node, on both replicas. They now count as ordinary scans from 200 ms on, and six run at a time in the cluster.
 
+## Short queries behind joins
+
+On 32 quiet cores, `analyst-mix` with 600 clients reached a throughput ratio of 0.96, but its short queries took 2.1 s at p50 and 14.8 s at p99. They cost 57 ms on three nodes and the joins 490 ms,
+so both can fall in the class from 30 to 200 ms on the busiest node. There a short query waited for its role's turn among 500 joins, and behind the first join's memory grant.
+Moving the boundary would only fit this mix. The two classes under 1 s now have three subclasses each, and a query ignores the running ones of more expensive subclasses.
+
+These figures are **simulated**: the real `AdmissionQueue`, 600 clients, the measured costs with 25% of log-normal error in the prediction, and 11.1 cores shared equally. *Skew* is the busiest node's CPU time over the mean.
+Each cell has the short queries' p50 / p99 in ms, for the whole phase and then after its first 40%. The throughput did not fall.
+
+| Phase | Skew | Before | With subclasses |
+| --- | --- | --- | --- |
+| 56 s | 1.1 | 236 / 37,378; 110 / 35,851 | 351 / 5,584; 128 / 406 |
+| 56 s | 1.4 | 126 / 17,462; 111 / 9,937 | 161 / 7,851; 119 / 147 |
+| 56 s | 1.8 | 114 / 8,074; 54 / 1,280 | 136 / 8,392; 77 / 1,794 |
+| 187 s | 1.1 | 114 / 32,349; 109 / 21,873 | 127 / 2,279; 122 / 147 |
+| 187 s | 1.4 | 63 / 13,671; 56 / 77 | 87 / 3,313; 77 / 100 |
+| 187 s | 1.8 | 51 / 3,763; 48 / 64 | 69 / 4,374; 64 / 83 |
+
+No admission can meet the scenario's 500 ms at these costs. Each client sends four short queries on average before its first long one: 137 s of CPU time, which arrive within the ramp of 4 to 14 s, on 11 cores.
+The prototype's short queries cost 15 ms. The condition stays, and the report also has the second half's latencies.
+A role whose queries cost as much as the joins gets one turn in 500, so the ordinary analysts, who share one role, can still time out. A resource group gives them a share of their own.
+
 ## Open
 
 - The limits are fixed, and were chosen by reasoning from the prototype.
+- A suspended query's memory counts against no grant, and only its gateway's memory pressure ends the suspension.
 - Shapes are learned on each gateway, and lost at its restart. A gateway without replicas, or with an overflowing S3 cache, assumes that nothing is pruned.
 - A grant is the peak at the 100 ms ticks, so a shorter query has none. It decides admission, and is no limit on the query.

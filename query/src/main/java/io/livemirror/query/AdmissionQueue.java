@@ -3,22 +3,26 @@ package io.livemirror.query;
 import io.livemirror.core.thread.FairQueue;
 import io.livemirror.core.thread.ResourceShare;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Limits how many queries run at a time, separately for each class of cost, so that no query waits behind much more expensive ones. Expensive queries
- * are parallel, so a few keep all cores busy, and more would only divide the memory. Within a class, roles take turns by their cost, and a role's oldest
- * query goes first. Each gateway has one for its cheap queries, and the {@link AdmissionCoordinator} one for the cluster's others. Thread-safe.
+ * are parallel, so a few keep all cores busy, and more would only divide the memory. A class can have several <em>subclasses</em>, of which the cheaper have
+ * priority. Within one, roles take turns by their cost, and a role's oldest query goes first. Each gateway has one for its cheap queries, and the {@link AdmissionCoordinator} one for the cluster's others. Thread-safe.
  * See journal/decisions/cluster-admission.md.
  */
 final class AdmissionQueue implements CostPermit.Issuer {
@@ -28,6 +32,9 @@ final class AdmissionQueue implements CostPermit.Issuer {
     /** The CPU time on a query's busiest node at which each class ends. */
     private static final long[] CLASS_END_MILLIS = {5, 30, 200, 1_000, 10_000, 100_000, 1_000_000, 10_000_000};
 
+    /** The further costs at which a subclass ends. A query under 1 s thus waits only behind those of at most twice its cost. */
+    private static final long[] SUBCLASS_END_MILLIS = {55, 105, 340, 580};
+
     /** The limits of the classes from the third on. The last applies to all further ones. */
     private static final int[] EXPENSIVE_LIMITS = {9, 6, 4, 3};
 
@@ -35,16 +42,24 @@ final class AdmissionQueue implements CostPermit.Issuer {
     private static final int MIN_CHEAP_LIMIT = 6;
     private static final int LIMIT_WITHOUT_MEMORY = 2;
     private static final int STALL_FACTOR_WITHOUT_MEMORY = 10;
+
+    /** A grant of this fraction of the memory always fits, since the limits allow too few of them to matter. */
+    private static final int SMALL_GRANT_DIVISOR = 256;
+
     private static final long MIN_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final int maxRunningCount;
     private final long memoryBytes;
-    private final Map<CostPermit.Lane, List<CostClass>> classesByLane = new EnumMap<>(CostPermit.Lane.class);
-    private final List<CostClass> expensiveClasses = new ArrayList<>();
+    private final Map<CostPermit.Lane, NavigableMap<Long, Subclass>> subclassesByLane = new EnumMap<>(CostPermit.Lane.class);
+    private final List<Subclass> expensiveSubclasses = new ArrayList<>();
 
-    private final class CostClass {
+    private final class Subclass {
         final int limit;
         final boolean isExpensive;
+
+        /** Those of the same class, cheapest first, including this one. */
+        final List<Subclass> siblings;
+
         final Set<CostPermit> running = new HashSet<>();
         final FairQueue<CostPermit> waiting = new FairQueue<>(
                 0, () -> new PriorityQueue<>(Comparator.comparingLong(permit -> permit.queryStartMicros)));
@@ -52,13 +67,14 @@ final class AdmissionQueue implements CostPermit.Issuer {
         /** The ticks in which permits have waited and none was granted. */
         int stalledTickCount;
 
-        CostClass(int limit, boolean isExpensive) {
+        Subclass(int limit, boolean isExpensive, List<Subclass> siblings) {
+            this.siblings = siblings;
             this.limit = Math.min(limit, maxRunningCount);
             this.isExpensive = isExpensive;
         }
 
         void grantPermits() {
-            while (waiting.getSize() > 0 && running.size() < maxRunningCount) {
+            while (waiting.getSize() > 0 && countClassRunning() < maxRunningCount) {
                 CostPermit next =
                         running.size() * 3 < limit * 2 && !isExpensive ? waiting.pollFirst() : pollWithinLimits();
                 if (next == null) {
@@ -68,11 +84,25 @@ final class AdmissionQueue implements CostPermit.Issuer {
             }
         }
 
+        private int countClassRunning() {
+            return siblings.stream().mapToInt(sibling -> sibling.running.size()).sum();
+        }
+
+        /** Returns the running permits that count against the limit. Cheaper ones count only beside one of this subclass, which thus never starves. */
+        private List<CostPermit> listCountedPermits() {
+            return running.isEmpty()
+                    ? List.of()
+                    : siblings.subList(0, siblings.indexOf(this) + 1).stream()
+                            .flatMap(sibling -> sibling.running.stream())
+                            .toList();
+        }
+
         /** A role gets two thirds of the limit, and what it runs beyond that keeps no other role out. */
         private @Nullable CostPermit pollWithinLimits() {
             int roleLimit = limit == maxRunningCount ? limit : Math.ceilDiv(2 * limit, 3);
             Map<ResourceShare, Double> loads = new HashMap<>();
-            running.forEach(permit -> loads.merge(permit.share, isExpensive ? permit.nodeFraction : 1.0, Double::sum));
+            List<CostPermit> counted = listCountedPermits();
+            counted.forEach(permit -> loads.merge(permit.share, isExpensive ? permit.nodeFraction : 1.0, Double::sum));
             double load = loads.values().stream()
                     .mapToDouble(roleLoad -> Math.min(roleLoad, roleLimit))
                     .sum();
@@ -86,11 +116,11 @@ final class AdmissionQueue implements CostPermit.Issuer {
             }
             return waiting.pollFirst(permit -> loads.getOrDefault(permit.share, 0.0) < roleLimit
                     && fitsGrant(permit, freeBytes)
-                    && !(isExpensive && permit.isShortOfMemory && running.size() >= LIMIT_WITHOUT_MEMORY));
+                    && !(isExpensive && permit.isShortOfMemory && counted.size() >= LIMIT_WITHOUT_MEMORY));
         }
 
         private boolean fitsGrant(CostPermit permit, long freeBytes) {
-            return !isExpensive || running.isEmpty() || permit.grantBytes <= Math.max(0, freeBytes);
+            return !isExpensive || running.isEmpty() || permit.grantBytes <= Math.max(memoryBytes / SMALL_GRANT_DIVISOR, freeBytes);
         }
 
         /**
@@ -100,13 +130,13 @@ final class AdmissionQueue implements CostPermit.Issuer {
         void grantIfStalled() {
             CostPermit first = waiting.peekFirst();
             stalledTickCount = first == null ? 0 : stalledTickCount + 1;
-            if (first == null || running.size() >= maxRunningCount) {
+            if (first == null || countClassRunning() >= maxRunningCount) {
                 return;
             }
             boolean hasMemory = !first.isShortOfMemory && fitsGrant(first, computeFreeBytes());
             int intervalTicks = (isExpensive ? QueryService.TICKS_PER_SECOND : 1)
                     * (hasMemory ? 1 : STALL_FACTOR_WITHOUT_MEMORY)
-                    * Math.max(1, running.size() - limit + 2);
+                    * Math.max(1, listCountedPermits().size() - limit + 2);
             if (stalledTickCount >= intervalTicks) {
                 startRunning(Objects.requireNonNull(waiting.pollFirst()));
             }
@@ -120,20 +150,37 @@ final class AdmissionQueue implements CostPermit.Issuer {
         }
     }
 
-    /** The grants of all expensive queries together must fit {@code memoryBytes}, except for each class's first. */
+    /** The grants of all expensive queries together must fit {@code memoryBytes}, except for each subclass's first. */
     AdmissionQueue(int maxRunningCount, int threadCount, long memoryBytes) {
         this.maxRunningCount = maxRunningCount;
         this.memoryBytes = memoryBytes;
         for (CostPermit.Lane lane : CostPermit.Lane.values()) {
-            List<CostClass> classes = new ArrayList<>(List.of(
-                    new CostClass(maxRunningCount, false),
-                    new CostClass(Math.max(MIN_CHEAP_LIMIT, threadCount), false)));
-            for (int index = 0; classes.size() <= CLASS_END_MILLIS.length; index++) {
-                classes.add(new CostClass(EXPENSIVE_LIMITS[Math.min(index, EXPENSIVE_LIMITS.length - 1)], true));
+            NavigableMap<Long, Subclass> subclassesByStartMillis = new TreeMap<>();
+            Map<Integer, List<Subclass>> siblingsByClassIndex = new HashMap<>();
+            for (long startMillis : Stream.of(new long[] {0}, CLASS_END_MILLIS, SUBCLASS_END_MILLIS)
+                    .flatMapToLong(Arrays::stream)
+                    .sorted()
+                    .toArray()) {
+                int classIndex = findClassIndex(TimeUnit.MILLISECONDS.toNanos(startMillis));
+                List<Subclass> siblings = siblingsByClassIndex.computeIfAbsent(classIndex, _ -> new ArrayList<>());
+                Subclass subclass =
+                        new Subclass(computeLimit(classIndex, threadCount), classIndex >= CHEAP_CLASS_COUNT, siblings);
+                siblings.add(subclass);
+                subclassesByStartMillis.put(startMillis, subclass);
+                if (subclass.isExpensive) {
+                    expensiveSubclasses.add(subclass);
+                }
             }
-            classesByLane.put(lane, classes);
-            expensiveClasses.addAll(classes.subList(CHEAP_CLASS_COUNT, classes.size()));
+            subclassesByLane.put(lane, subclassesByStartMillis);
         }
+    }
+
+    private int computeLimit(int classIndex, int threadCount) {
+        return switch (classIndex) {
+            case 0 -> maxRunningCount;
+            case 1 -> Math.max(MIN_CHEAP_LIMIT, threadCount);
+            default -> EXPENSIVE_LIMITS[Math.min(classIndex - CHEAP_CLASS_COUNT, EXPENSIVE_LIMITS.length - 1)];
+        };
     }
 
     static int findClassIndex(long costNanos) {
@@ -147,52 +194,52 @@ final class AdmissionQueue implements CostPermit.Issuer {
     /** A permit that is already granted counts as running. */
     @Override
     public synchronized void addPermit(CostPermit permit) {
-        CostClass costClass = findClass(permit);
+        Subclass subclass = findSubclass(permit);
         if (permit.isGranted()) {
-            costClass.startRunning(permit);
+            subclass.startRunning(permit);
         } else {
-            costClass.waiting.addElement(permit.share, permit);
-            costClass.grantPermits();
+            subclass.waiting.addElement(permit.share, permit);
+            subclass.grantPermits();
         }
     }
 
     @Override
     public synchronized void forceGrant(CostPermit permit) {
-        if (!permit.isGranted() && findClass(permit).waiting.removeElement(permit.share, permit)) {
-            findClass(permit).startRunning(permit);
+        if (!permit.isGranted() && findSubclass(permit).waiting.removeElement(permit.share, permit)) {
+            findSubclass(permit).startRunning(permit);
         }
     }
 
     @Override
     public synchronized void removePermit(CostPermit permit) {
-        CostClass costClass = findClass(permit);
-        if (!costClass.running.remove(permit) && !permit.isGranted()) {
-            costClass.waiting.removeElement(permit.share, permit);
+        Subclass subclass = findSubclass(permit);
+        if (!subclass.running.remove(permit) && !permit.isGranted()) {
+            subclass.waiting.removeElement(permit.share, permit);
         }
-        costClass.grantPermits();
+        subclass.siblings.forEach(Subclass::grantPermits);
     }
 
     /** Grants the permits for which another class has freed memory, and those that are overdue. */
     synchronized void onTick() {
-        for (List<CostClass> classes : classesByLane.values()) {
-            for (CostClass costClass : classes) {
-                costClass.grantPermits();
-                costClass.grantIfStalled();
+        for (NavigableMap<Long, Subclass> subclasses : subclassesByLane.values()) {
+            for (Subclass subclass : subclasses.values()) {
+                subclass.grantPermits();
+                subclass.grantIfStalled();
             }
         }
     }
 
     private long computeFreeBytes() {
         long freeBytes = memoryBytes;
-        for (CostClass costClass : expensiveClasses) {
-            for (CostPermit permit : costClass.running) {
+        for (Subclass subclass : expensiveSubclasses) {
+            for (CostPermit permit : subclass.running) {
                 freeBytes -= permit.grantBytes;
             }
         }
         return freeBytes;
     }
 
-    private CostClass findClass(CostPermit permit) {
-        return Objects.requireNonNull(classesByLane.get(permit.lane)).get(findClassIndex(permit.costNanos));
+    private Subclass findSubclass(CostPermit permit) {
+        return Objects.requireNonNull(subclassesByLane.get(permit.lane)).floorEntry(TimeUnit.NANOSECONDS.toMillis(Math.max(0, permit.costNanos))).getValue();
     }
 }

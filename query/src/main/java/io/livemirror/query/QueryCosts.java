@@ -67,7 +67,12 @@ final class QueryCosts {
             long costNanos = rowCount <= MAX_SMALL_ROW_COUNT && entry.lowestNanos != NO_COMPLETE_RUN
                     ? entry.lowestNanos
                     : Math.min(entry.lastNanos, entry.previousNanos);
-            return new CostPrediction(costNanos, 0, rowCount, nodeFraction, null, true);
+            // Only expensive queries have memory grants.
+            PlanShapes.Usage usage = costNanos < AdmissionQueue.MAX_CHEAP_COST_NANOS
+                    ? null
+                    : shapes.findUsage(PlanShapes.hashShape(plan));
+            return new CostPrediction(
+                    costNanos, usage == null ? 0 : (long) usage.heldBytes(), rowCount, nodeFraction, null, true);
         }
         // The cost of a small plan is mostly fixed, and is higher on a cold node.
         Integer shapeHash = rowCount <= MAX_SMALL_ROW_COUNT ? null : PlanShapes.hashShape(plan);

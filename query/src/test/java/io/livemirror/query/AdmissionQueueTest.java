@@ -50,6 +50,31 @@ class AdmissionQueueTest {
         assertThat(dashboard.isGranted()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"35, 160", "60, 130", "220, 900"})
+    void shortQueryDoesNotWaitBehindJoinsOfItsClassOrForTheirMemory(long shortMillis, long joinMillis) {
+        IntStream.range(0, 500)
+                .forEach(roleId -> requestPermit(
+                        roleId, 0, TimeUnit.MILLISECONDS.toNanos(joinMillis), permit -> permit.grantBytes = 200));
+        for (int roleId = 500; roleId < 506; roleId++) {
+            assertThat(requestPermit(
+                                    roleId, 0, TimeUnit.MILLISECONDS.toNanos(shortMillis), permit -> permit.grantBytes = 1)
+                            .isGranted())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void backlogOfCheaperQueriesLeavesOnePermitToTheMoreExpensiveOnesOfItsClass() {
+        IntStream.range(0, 50).forEach(roleId -> requestPermit(roleId, 0, SCAN_NANOS / 2, _ -> {}));
+        IntStream.range(50, 100).forEach(this::requestScan);
+        for (int count = 7; count < 20; count++) {
+            assertThat(granted).hasSize(count);
+            assertThat(granted.getLast().costNanos).isEqualTo(SCAN_NANOS);
+            queue.removePermit(granted.getLast());
+        }
+    }
+
     @Test
     void oldestQueryOfARoleGoesFirstAndARepeatedRemovalGrantsNoMore() {
         List.of(1, 2, 3, 4, 9, 7, 8).forEach(startMicros -> requestPermit(0, startMicros, SCAN_NANOS, _ -> {}));

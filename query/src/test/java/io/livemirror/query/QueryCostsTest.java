@@ -36,6 +36,16 @@ class QueryCostsTest {
         assertThat(predictNewText(costs, 1, 2, 0.125).isMeasured()).isFalse();
     }
 
+    @Test
+    void repeatedPlanKeepsItsMemoryGrant() {
+        QueryCosts costs = new QueryCosts();
+        PlanNode plan = QueryTestBase.ALL_ROWS;
+        costs.recordShapeUsage(costs.predictCost(plan, true, _ -> 80_000_000, _ -> 1, 4, 1), 300_000_000, 4096);
+        costs.recordCost(plan, true, 300_000_000);
+        assertThat(costs.predictCost(plan, true, _ -> 80_000_000, _ -> 1, 4, 1).heldBytes())
+                .isEqualTo(4096);
+    }
+
     /** Predicts a scan of 80 million rows on four nodes. */
     private static CostPrediction predictNewText(QueryCosts costs, int column, long bound, double scannedFraction) {
         Expression filter = new Expression.Comparison(

@@ -197,6 +197,13 @@ final class AnalystMix {
             report.putFigure(name + "_count", completedCount);
             report.putFigure(name + "_p50_ms", latency.getPercentile(50));
             report.putFigure(name + "_p99_ms", latency.getPercentile(99));
+            // Each client starts with four short queries on average, a backlog that can outlast the ramp.
+            TimeWindow secondHalf = mix.measured.selectPart(0.5, 1);
+            Distribution steadyLatency = Distribution.ofLatency(mix.queries.stream()
+                    .filter(query -> query.template() == template && secondHalf.containsTime(query.sentMicros()))
+                    .toList());
+            report.putFigure(name + "_second_half_p50_ms", steadyLatency.getPercentile(50));
+            report.putFigure(name + "_second_half_p99_ms", steadyLatency.getPercentile(99));
             report.requireCondition(completedCount > 0, "no query of template %s completed", template.getName());
             report.requireCondition(
                     template != QueryTemplate.MIX_RANGE
