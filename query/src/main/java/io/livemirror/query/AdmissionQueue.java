@@ -50,7 +50,8 @@ final class AdmissionQueue implements CostPermit.Issuer {
 
     private final int maxRunningCount;
     private final long memoryBytes;
-    private final Map<CostPermit.Lane, NavigableMap<Long, Subclass>> subclassesByLane = new EnumMap<>(CostPermit.Lane.class);
+    private final Map<CostPermit.Lane, NavigableMap<Long, Subclass>> subclassesByLane =
+            new EnumMap<>(CostPermit.Lane.class);
     private final List<Subclass> expensiveSubclasses = new ArrayList<>();
 
     private final class Subclass {
@@ -120,7 +121,9 @@ final class AdmissionQueue implements CostPermit.Issuer {
         }
 
         private boolean fitsGrant(CostPermit permit, long freeBytes) {
-            return !isExpensive || running.isEmpty() || permit.grantBytes <= Math.max(memoryBytes / SMALL_GRANT_DIVISOR, freeBytes);
+            return !isExpensive
+                    || running.isEmpty()
+                    || permit.grantBytes <= Math.max(memoryBytes / SMALL_GRANT_DIVISOR, freeBytes);
         }
 
         /**
@@ -240,6 +243,8 @@ final class AdmissionQueue implements CostPermit.Issuer {
     }
 
     private Subclass findSubclass(CostPermit permit) {
-        return Objects.requireNonNull(subclassesByLane.get(permit.lane)).floorEntry(TimeUnit.NANOSECONDS.toMillis(Math.max(0, permit.costNanos))).getValue();
+        return Objects.requireNonNull(subclassesByLane.get(permit.lane))
+                .floorEntry(TimeUnit.NANOSECONDS.toMillis(Math.max(0, permit.costNanos)))
+                .getValue();
     }
 }

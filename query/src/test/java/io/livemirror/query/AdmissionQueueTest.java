@@ -58,7 +58,10 @@ class AdmissionQueueTest {
                         roleId, 0, TimeUnit.MILLISECONDS.toNanos(joinMillis), permit -> permit.grantBytes = 200));
         for (int roleId = 500; roleId < 506; roleId++) {
             assertThat(requestPermit(
-                                    roleId, 0, TimeUnit.MILLISECONDS.toNanos(shortMillis), permit -> permit.grantBytes = 1)
+                                    roleId,
+                                    0,
+                                    TimeUnit.MILLISECONDS.toNanos(shortMillis),
+                                    permit -> permit.grantBytes = 1)
                             .isGranted())
                     .isTrue();
         }

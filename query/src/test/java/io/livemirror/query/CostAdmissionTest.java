@@ -2,8 +2,8 @@ package io.livemirror.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.core.thread.ResourceShare;
+import io.livemirror.execution.memory.HeapGuard;
 import io.livemirror.execution.scheduler.QueryTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
