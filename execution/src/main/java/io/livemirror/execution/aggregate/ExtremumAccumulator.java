@@ -1,11 +1,13 @@
 package io.livemirror.execution.aggregate;
 
 import io.livemirror.core.type.DataType;
+import io.livemirror.core.type.TypeKind;
 import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.type.Values;
 import io.livemirror.core.type.VectorBuilder;
 import io.livemirror.core.vector.BytesVector;
 import io.livemirror.core.vector.ColumnVector;
+import io.livemirror.core.vector.DictionaryVector;
 import io.livemirror.core.vector.LongVector;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -72,12 +74,36 @@ final class ExtremumAccumulator implements Accumulator {
             return;
         }
         ColumnVector vector = arguments[0];
-        // PostgreSQL keeps the last of equal values, which matters if they can differ, as 1.0 and 1.00 do.
+        if (vector instanceof DictionaryVector texts
+                && texts.dictionarySize() < rowCount
+                && (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR)) {
+            addCodes(groupIds, texts, rowCount);
+            return;
+        }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            ColumnVector current = others.findState(groupIds[rowIndex]);
-            if (!vector.isNull(rowIndex) && (current == null || compareExtremes(vector, rowIndex, current) >= 0)) {
-                replaceOther(groupIds[rowIndex], vector, rowIndex);
+            if (!vector.isNull(rowIndex)) {
+                addOther(groupIds[rowIndex], vector, rowIndex);
             }
+        }
+    }
+
+    /** A comparison in a collation is slow, so an entry that repeats in its group is skipped. */
+    private void addCodes(int[] groupIds, DictionaryVector texts, int rowCount) {
+        int[] lastGroupIds = new int[texts.dictionarySize()];
+        Arrays.fill(lastGroupIds, -1);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (!texts.isNull(rowIndex) && lastGroupIds[texts.codes()[rowIndex]] != groupIds[rowIndex]) {
+                lastGroupIds[texts.codes()[rowIndex]] = groupIds[rowIndex];
+                addOther(groupIds[rowIndex], texts, rowIndex);
+            }
+        }
+    }
+
+    /** PostgreSQL keeps the last of equal values, which matters if they can differ, as 1.0 and 1.00 do. */
+    private void addOther(int groupId, ColumnVector vector, int rowIndex) {
+        ColumnVector current = others.findState(groupId);
+        if (current == null || compareExtremes(vector, rowIndex, current) >= 0) {
+            replaceOther(groupId, vector, rowIndex);
         }
     }
 

@@ -3,8 +3,6 @@ package io.livemirror.execution.operator.sort;
 import io.livemirror.core.batch.BatchBuilder;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.PhysicalType;
-import io.livemirror.core.type.TypeKind;
-import io.livemirror.core.type.ValueOrder;
 import io.livemirror.core.vector.Batch;
 import io.livemirror.core.vector.ColumnVector;
 import io.livemirror.core.vector.LongVector;
@@ -168,7 +166,7 @@ public final class SortOperator {
         private final MemoryReservation reservation = context.createReservation();
         private BatchBuilder rows = new BatchBuilder(order.getExtendedTypes());
         private ColumnVector @Nullable [] lastKeys;
-        private @Nullable ColumnVector lastValues;
+        private @Nullable ValueBound valueBound;
         private int lastRow;
         private long runBytes;
         private int[] selection = new int[0];
@@ -258,24 +256,9 @@ public final class SortOperator {
                     threshold.selectRows((LongVector) order.getKeyVectors(batch)[0], batch.rowCount(), candidates));
         }
 
-        /** The key of a wide numeric or a collated text is slow to compute, so most rows are rejected by their value. */
+        /** The key of a wide numeric or a collated text is slow to compute, so most rows are rejected by their values. */
         private Batch rejectByValue(Batch batch) {
-            if (lastValues == null) {
-                return batch;
-            }
-            SortKey key = order.getKeys().getFirst();
-            ColumnVector values = batch.columns()[key.column()];
-            int sign = key.isDescending() ? -1 : 1;
-            int[] candidates = new int[batch.rowCount()];
-            int count = 0;
-            for (int row = 0; row < candidates.length; row++) {
-                if (values.isNull(row)
-                        || sign * ValueOrder.compare(inputTypes.get(key.column()), values, row, lastValues, lastRow)
-                                <= 0) {
-                    candidates[count++] = row;
-                }
-            }
-            return batch.select(candidates, count);
+            return valueBound == null ? batch : valueBound.selectEarlierRows(batch);
         }
 
         private int selectCandidates(Batch extended) {
@@ -315,13 +298,9 @@ public final class SortOperator {
             lastRow = rows.getRowCount() - 1;
             if (threshold != null && !keys[0].isNull(lastRow)) {
                 threshold.narrowRange(((LongVector) keys[0]).values()[lastRow]);
-            } else if (keys.length > 0) {
-                int column = order.getKeys().getFirst().column();
-                DataType type = inputTypes.get(column);
-                lastValues = (type.kind() == TypeKind.NUMERIC || ValueOrder.needsComparator(type))
-                                && !keys[0].isNull(lastRow)
-                        ? rows.build().columns()[column]
-                        : null;
+            }
+            if (ValueBound.savesKeys(inputTypes, order.getKeys())) {
+                valueBound = new ValueBound(inputTypes, order.getKeys(), rows.build(), lastRow);
             }
         }
     }
