@@ -18,7 +18,10 @@ final class IcuSortKeys {
             .collect(Collectors.toUnmodifiableSet());
 
     /** A shared collator would serialize its callers on a lock. */
-    private static final ThreadLocal<Map<Collation, Collator>> COLLATORS = ThreadLocal.withInitial(HashMap::new);
+    private static final ThreadLocal<Map<Collation, Collators>> COLLATORS = ThreadLocal.withInitial(HashMap::new);
+
+    /** @param primary ignores accents and letter case */
+    private record Collators(Collator complete, Collator primary) {}
 
     private IcuSortKeys() {}
 
@@ -34,15 +37,28 @@ final class IcuSortKeys {
 
     /** Returns a key that ends with its only zero byte. */
     static byte[] computeKey(Collation collation, String text) {
-        return getCollator(collation).getCollationKey(text).toByteArray();
+        return getCollators(collation).complete.getCollationKey(text).toByteArray();
     }
 
+    /** Keys break ties, because ICU4J 77's compare misorders accents before an expansion such as the sharp s. */
     static int compareTexts(Collation collation, String left, String right) {
-        return getCollator(collation).compare(left, right);
+        Collators collators = getCollators(collation);
+        int order = collators.primary.compare(left, right);
+        return order != 0
+                ? order
+                : collators.complete.getCollationKey(left).compareTo(collators.complete.getCollationKey(right));
     }
 
-    private static Collator getCollator(Collation collation) {
-        return COLLATORS.get().computeIfAbsent(collation, IcuSortKeys::createCollator);
+    private static Collators getCollators(Collation collation) {
+        return COLLATORS.get().computeIfAbsent(collation, IcuSortKeys::createCollators);
+    }
+
+    private static Collators createCollators(Collation collation) {
+        Collator complete = createCollator(collation);
+        RuleBasedCollator primary = (RuleBasedCollator) complete.cloneAsThawed();
+        primary.setStrength(Collator.PRIMARY);
+        primary.setCaseLevel(false);
+        return new Collators(complete, primary);
     }
 
     private static Collator createCollator(Collation collation) {

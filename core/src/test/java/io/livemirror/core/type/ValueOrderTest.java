@@ -3,10 +3,14 @@ package io.livemirror.core.type;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.livemirror.core.vector.ColumnVector;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ValueOrderTest {
     /** Each chain lists values in PostgreSQL's order. */
@@ -45,6 +49,23 @@ class ValueOrderTest {
                         .as("keys %d and %d", left, right)
                         .isEqualTo(expected);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"en-US", "sv", "da", "de-u-co-phonebk", "fr-CA", "und-u-kn-kc", "und-u-ka-shifted"})
+    void comparisonInAnIcuCollationAgreesWithItsKeys(String locale) {
+        Collation collation = Collation.ofIcu("test", locale, null);
+        List<String> letters = List.of("aA\u00e4\u00e9e\u00df\u00e6s-1\u0301".split(""));
+        List<byte[]> texts = letters.stream()
+                .flatMap(first ->
+                        letters.stream().flatMap(second -> letters.stream().map(third -> first + second + third)))
+                .map(text -> text.getBytes(StandardCharsets.UTF_8))
+                .sorted(Comparator.comparing(collation::computeKey, Arrays::compareUnsigned))
+                .toList();
+        for (int index = 0; index < texts.size(); index++) {
+            byte[] text = texts.get(index);
+            assertThat(texts.subList(0, index)).noneMatch(earlier -> collation.compareTexts(earlier, text) >= 0);
         }
     }
 }
