@@ -69,7 +69,7 @@ public final class Session implements AutoCloseable {
     /** Records that the client has received the description of {@code statement}. */
     public void recordDescription(PreparedStatement statement) {
         if (statement.columns() != null) {
-            state.describedColumns = statement.columns();
+            state.describedQuery = statement;
         }
     }
 

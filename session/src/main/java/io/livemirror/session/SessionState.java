@@ -11,9 +11,7 @@ import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Setting;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.query.ResultSnapshot;
-import io.livemirror.sql.relation.Relation.Column;
 import java.time.ZoneId;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -38,8 +36,9 @@ final class SessionState {
     boolean isInternal;
     /** Whether the session runs one of the console's fixed queries, which {@code max_running_queries} does not count. */
     boolean isMonitoring;
-    /** The result columns of the last query that the client has had described without running it. */
-    List<Column> describedColumns = List.of();
+    /** The query that the client has had described, until it runs any statement. */
+    @Nullable
+    PreparedStatement describedQuery;
 
     SessionState(
             SqlService service,

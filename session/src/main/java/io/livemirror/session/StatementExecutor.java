@@ -109,6 +109,9 @@ final class StatementExecutor {
     }
 
     void runPortal(Portal portal, ParsedStatement parsed, long maxRowCount, Mode mode) {
+        if (!(parsed.statement() instanceof Statement.CopyTo)) {
+            state.describedQuery = null;
+        }
         // These statements write or discard the buffered rows by themselves.
         if (!(parsed.statement() instanceof WriteStatement.Insert
                 || parsed.statement() instanceof SessionStatement.Commit
@@ -247,10 +250,24 @@ final class StatementExecutor {
         };
     }
 
+    /** Returns the columns of the query that the client has just had described, if {@code copy} has its text. */
+    private List<Column> takeDescribedColumns(PreparedStatement copy) {
+        PreparedStatement query = state.describedQuery;
+        state.describedQuery = null;
+        return query != null
+                        && Objects.requireNonNull(copy.parsed())
+                                .text()
+                                .contains(Objects.requireNonNull(query.parsed())
+                                        .text()
+                                        .strip())
+                ? Objects.requireNonNull(query.columns())
+                : List.of();
+    }
+
     private String runCopy(Portal portal, Statement.CopyTo copy) {
         List<Column> columns = describeResult(copy.select(), queries.describeSelect(portal.statement));
         CopyOptions options = CopyOptions.parse(copy.options(), columns, false);
-        options.checkOpaqueColumns(columns, state.describedColumns);
+        options.checkOpaqueColumns(columns, takeDescribedColumns(portal.statement));
         CopyEncoder encoder = new CopyEncoder(options, columns, state.getTimeZone(), state.receiver);
         try (RowSource rows = startResult(copy.select(), portal.statement, portal.parameters, columns)) {
             state.reportSnapshot(rows, true);

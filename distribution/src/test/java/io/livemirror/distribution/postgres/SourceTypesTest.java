@@ -264,6 +264,16 @@ class SourceTypesTest extends MirrorTestBase {
                     .hasFieldOrPropertyWithValue("SQLState", "0A000");
             assertThatThrownBy(() -> copies.copyOut("COPY (SELECT * FROM locker) TO STDOUT (FORMAT binary)"))
                     .hasFieldOrPropertyWithValue("SQLState", "0A000");
+            // Drivers also describe the queries that they run, and that says nothing about a later stream's reader.
+            try (PreparedStatement query = connection.prepareStatement("SELECT * FROM locker")) {
+                query.getMetaData();
+                assertThatThrownBy(() -> copies.copyOut("COPY locker TO STDOUT (FORMAT binary)"))
+                        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+                connection.prepareStatement("TABLE locker").getMetaData();
+                Sql.execute(connection, "TABLE locker");
+                assertThatThrownBy(() -> copies.copyOut("COPY (TABLE locker) TO STDOUT (FORMAT binary)"))
+                        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+            }
             ByteArrayOutputStream stream = new ByteArrayOutputStream();
             copies.copyOut("COPY (SELECT location::text FROM locker) TO STDOUT (FORMAT binary)", stream);
             assertThat(stream.toString(StandardCharsets.ISO_8859_1)).contains("(4.8357,45.7641)");
