@@ -14,4 +14,7 @@ masks anything. After six fixes a ratio whose terms cancel out still [leaked](..
 
 `CREATE OR REPLACE VIEW` removes the option, because the new query can mask. A named snapshot's view needs it both then and now.
 
+**Late sources.** `max_late_sources` read one source at an older time than the others, so a view or policy could miss the row that hides another source's. The same rule now applies, also to a reference table.
+Such a query is not refused outright: it allows no late source, so it still runs while all are fresh.
+
 **Cost.** A view that masks nothing needs one `ALTER VIEW` before its readers can query around a late shard.

@@ -94,6 +94,33 @@ class LateSourceTest {
     }
 
     @Test
+    void lateSourceTurnsOffNoMaskOfAViewOrPolicy() throws Exception {
+        cluster.execute("""
+                CREATE ROLE analyst; CREATE VIEW masked AS SELECT id FROM ledger a WHERE NOT EXISTS (SELECT FROM ledger b WHERE b.version > a.version);
+                CREATE TABLE account (id bigint PRIMARY KEY); ALTER TABLE account ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY unlisted ON account USING (id NOT IN (SELECT id FROM ledger));
+                GRANT SELECT ON masked, account TO analyst""");
+        try (Connection connection = cluster.connect(1)) {
+            Sql.execute(connection, "SET max_staleness = '3s'; SET max_late_sources = 1");
+            String query = "SELECT late_sources() ? 'silent' FROM (SELECT count(*) FROM %s) t";
+            waitUntil(() -> assertThat(Sql.queryRows(connection, query.formatted("masked")))
+                    .containsExactly("t"));
+
+            Sql.execute(connection, "SET ROLE analyst");
+            for (Map.Entry<String, String> entry : Map.of(
+                            "masked", "allow_partial_sources", "account", "a policy reads")
+                    .entrySet()) {
+                assertThatThrownBy(() -> Sql.queryRows(connection, query.formatted(entry.getKey())))
+                        .hasFieldOrPropertyWithValue("SQLState", "72000")
+                        .hasMessageContainingAll("max_late_sources does not apply", entry.getValue());
+            }
+            cluster.execute("ALTER VIEW masked SET (allow_partial_sources = true)");
+            waitUntil(() -> assertThat(Sql.queryRows(connection, query.formatted("masked")))
+                    .containsExactly("t"));
+        }
+    }
+
+    @Test
     void otherSourcesDiscardTheirHistoryAndTheCommonSnapshotSurvivesARestartAndABackup(@TempDir Path backups)
             throws Exception {
         waitUntil(() -> assertThat(cluster.queryRows(

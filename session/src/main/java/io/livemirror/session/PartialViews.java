@@ -5,8 +5,6 @@ import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.RoleDefinition;
 import io.livemirror.catalog.RoleRights;
 import io.livemirror.catalog.ViewDefinition;
-import io.livemirror.core.error.LivemirrorException;
-import io.livemirror.core.error.SqlState;
 import io.livemirror.definition.security.Privileges;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
@@ -22,25 +20,35 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog has the definitions that the query reads, which a transaction or a named snapshot can keep
  * @param roleCatalog has the current rights
+ * @param hasLateSources whether the query lacks the newest rows of a source, instead of all its rows
  */
-record PartialViews(List<RelationRead> reads, Catalog catalog, Catalog roleCatalog, RoleDefinition reader) {
-    void requirePermission() {
-        checkViews(null, reader);
+record PartialViews(
+        List<RelationRead> reads, Catalog catalog, Catalog roleCatalog, RoleDefinition reader, boolean hasLateSources) {
+    /** Returns why the reader may not omit rows of a source, or null if it may. */
+    @Nullable
+    String findProblem() {
+        Relation.View view = findClosedView(null, reader);
+        return view == null
+                ? null
+                : "could reveal what view \"%s\" hides; grant SELECT on the view's tables, or have its owner run ALTER VIEW ... SET (allow_partial_sources = true)"
+                        .formatted(view.name());
     }
 
-    /** Checks the views that {@code parent} names, or the query if that is null, for the role that chooses to omit sources. */
-    private void checkViews(Relation.@Nullable View parent, @Nullable RoleDefinition role) {
+    /** Searches the views that {@code parent} names, or the query if that is null, for the role that chooses to omit sources. */
+    private Relation.@Nullable View findClosedView(Relation.@Nullable View parent, @Nullable RoleDefinition role) {
         if (role != null && role.administrator()) {
-            return;
+            return null;
         }
         for (Relation relation : listRelations(parent)) {
-            if (relation instanceof Relation.View view) {
-                checkView(view, role);
+            Relation.View closed = relation instanceof Relation.View view ? searchView(view, role) : null;
+            if (closed != null) {
+                return closed;
             }
         }
+        return null;
     }
 
-    private void checkView(Relation.View view, @Nullable RoleDefinition role) {
+    private Relation.@Nullable View searchView(Relation.View view, @Nullable RoleDefinition role) {
         ViewDefinition definition = catalog.findView(view.schemaName(), view.name());
         ViewDefinition current = definition == null ? null : roleCatalog.views().get(definition.id());
         if (definition != null
@@ -49,32 +57,29 @@ record PartialViews(List<RelationRead> reads, Catalog catalog, Catalog roleCatal
                 && current.allowsPartialSources()) {
             // The option stands for its owner's rights, so it opens no view that the owner could not read in part.
             int ownerId = roleCatalog.getAccess().getOwnerId(current.id());
-            if (ownerId != AccessControl.SUPERUSERS_ID) {
-                checkViews(view, roleCatalog.roles().get(ownerId));
-            }
+            return ownerId == AccessControl.SUPERUSERS_ID
+                    ? null
+                    : findClosedView(view, roleCatalog.roles().get(ownerId));
         } else if (current != null && role != null && new RoleRights(roleCatalog, role).ownsRelation(current.id())) {
-            checkViews(view, role);
-        } else {
-            requireTableRights(view, role);
+            return findClosedView(view, role);
         }
+        return lacksTableRights(view, role) ? view : null;
     }
 
-    private void requireTableRights(Relation.View view, @Nullable RoleDefinition role) {
+    private boolean lacksTableRights(Relation.View view, @Nullable RoleDefinition role) {
         Set<Relation> relations = new HashSet<>();
         collectRelations(view, relations);
         List<Relation.MirroredTable> tables = relations.stream()
                 .filter(Relation.MirroredTable.class::isInstance)
                 .map(Relation.MirroredTable.class::cast)
                 .toList();
-        if (tables.stream().anyMatch(table -> !table.isWritable() && table.referenceSourceName() == null)
+        // A late reference source lacks rows too, whereas leaving it out is an error.
+        return tables.stream()
+                        .anyMatch(
+                                table -> !table.isWritable() && (hasLateSources || table.referenceSourceName() == null))
                 && (role == null
                         || !tables.stream()
-                                .allMatch(table -> Privileges.canReadWholeTable(role, roleCatalog, table.schema())))) {
-            throw new LivemirrorException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "snapshot_sources or excluded_sources could reveal what view \"%s\" hides; reset them, grant SELECT on the view's tables, or have its owner run ALTER VIEW ... SET (allow_partial_sources = true)"
-                            .formatted(view.name()));
-        }
+                                .allMatch(table -> Privileges.canReadWholeTable(role, roleCatalog, table.schema())));
     }
 
     private void collectRelations(Relation.View view, Set<Relation> relations) {

@@ -9,10 +9,12 @@ import io.livemirror.definition.setting.SessionSettings;
 import io.livemirror.definition.setting.Settings;
 import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.RelationRead;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses the settings under which a row policy, or a view that hides rows, would not have its meaning. */
 final class PolicyRules {
@@ -24,15 +26,11 @@ final class PolicyRules {
             SessionSettings settings,
             Predicate<TableSchema> canReadWholeTable,
             PartialViews partialViews) {
-        Set<Relation> policyViews = new HashSet<>();
         for (RelationRead read : reads) {
-            boolean isForPolicy =
-                    read.isInPolicy() || (!policyViews.isEmpty() && policyViews.contains(read.enclosingView()));
             if (!(read.relation() instanceof Relation.MirroredTable table)) {
-                if (isForPolicy) {
-                    policyViews.add(read.relation());
-                }
-            } else if (table.policies() != null && !settings.getValue(Settings.ROW_SECURITY)) {
+                continue;
+            }
+            if (table.policies() != null && !settings.getValue(Settings.ROW_SECURITY)) {
                 throw new LivemirrorException(
                         SqlState.INSUFFICIENT_PRIVILEGE,
                         "query would be affected by row-level security policy for table \"%s\""
@@ -42,7 +40,7 @@ final class PolicyRules {
                     && !(settings.getValue(Settings.SNAPSHOT_SOURCES).isEmpty()
                             && settings.getValue(Settings.EXCLUDED_SOURCES).isEmpty())) {
                 // A reader could otherwise hide the rows that a NOT EXISTS looks for.
-                if (isForPolicy) {
+                if (listPolicyTables(reads).contains(table)) {
                     throw LivemirrorException.createUnsupported(
                             "snapshot_sources, excluded_sources or Trino with a policy that reads the sharded table \"%s\""
                                     .formatted(table.name()));
@@ -56,9 +54,38 @@ final class PolicyRules {
                 }
             }
         }
-        if (omitsActiveSource(catalog, settings)) {
-            partialViews.requirePermission();
+        String problem = omitsActiveSource(catalog, settings) ? partialViews.findProblem() : null;
+        if (problem != null) {
+            throw new LivemirrorException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "snapshot_sources or excluded_sources " + problem);
         }
+    }
+
+    /** Returns why a query may read no late source, or null. Its newest rows could be those that hide another source's. */
+    static @Nullable String findLateSourceProblem(PartialViews partialViews) {
+        for (Relation.MirroredTable table : listPolicyTables(partialViews.reads())) {
+            if (!table.isWritable()) {
+                return "a policy reads the mirrored table \"%s\"".formatted(table.name());
+            }
+        }
+        String problem = partialViews.findProblem();
+        return problem == null ? null : "it " + problem;
+    }
+
+    /** Returns the tables that the conditions of policies read, directly or through views. */
+    private static List<Relation.MirroredTable> listPolicyTables(List<RelationRead> reads) {
+        Set<Relation> policyViews = new HashSet<>();
+        List<Relation.MirroredTable> tables = new ArrayList<>();
+        for (RelationRead read : reads) {
+            if (read.isInPolicy() || (!policyViews.isEmpty() && policyViews.contains(read.enclosingView()))) {
+                if (read.relation() instanceof Relation.MirroredTable table) {
+                    tables.add(table);
+                } else {
+                    policyViews.add(read.relation());
+                }
+            }
+        }
+        return tables;
     }
 
     /** Trino names all sources in {@code snapshot_sources}. */

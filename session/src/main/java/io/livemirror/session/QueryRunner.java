@@ -144,7 +144,7 @@ final class QueryRunner {
             }
             SnapshotOptions options = createSnapshotOptions(statement, plan);
             Runnable accessCheck = createAccessCheck(plan);
-            RowSource rows = openRows(submitQuery(plan, parameters, options, false), scansHiddenRows(plan));
+            RowSource rows = startRows(plan, parameters, options);
             rows.setAccessCheck(accessCheck);
             ResultSnapshot snapshot = rows.findSnapshot();
             if (snapshot != null) {
@@ -329,7 +329,7 @@ final class QueryRunner {
                 catalog,
                 state.settings,
                 this::canReadWholeTable,
-                new PartialViews(query.reads(), catalog, roleCatalog, state.getCurrentRole()));
+                new PartialViews(query.reads(), catalog, roleCatalog, state.getCurrentRole(), false));
         state.transaction.requireFirstDefinitions(query.reads(), committed);
         if (conflict != null
                 && (!listWritableTables(query, catalog).isEmpty() || !readsSameRelations(query, catalog, committed))) {
@@ -626,7 +626,7 @@ final class QueryRunner {
         Statement.Select select = Objects.requireNonNull(
                 findSelect(Objects.requireNonNull(statement.parsed()).statement()));
         SnapshotOptions options = createSnapshotOptions(select.stalenessHints());
-        options = options.withLateSources(getMaxLateSourceCount(), snapshots.getEarlierReads(options));
+        options = options.withLateSources(getMaxLateSourceCount(plan), snapshots.getEarlierReads(options));
         options = select.subscriptionInterval() == null ? options : options.forSubscription();
         return plan.namedSnapshot != null
                 ? options.withNamedSnapshot(plan.namedSnapshot)
@@ -634,10 +634,32 @@ final class QueryRunner {
     }
 
     /** An internal query, such as the refresh of a materialized view, tells no reader of late sources. */
-    private int getMaxLateSourceCount() {
-        return checksPrivileges
+    private int getMaxLateSourceCount(Plan plan) {
+        return checksPrivileges && findLateSourceProblem(plan) == null
                 ? Math.clamp(state.settings.getValue(Settings.MAX_LATE_SOURCES), 0, Integer.MAX_VALUE)
                 : 0;
+    }
+
+    /** Returns why {@code max_late_sources} does not apply to the query, or null if it does or is 0. */
+    private @Nullable String findLateSourceProblem(Plan plan) {
+        return state.settings.getValue(Settings.MAX_LATE_SOURCES) == 0
+                ? null
+                : PolicyRules.findLateSourceProblem(new PartialViews(
+                        plan.query.reads(), plan.catalog, state.getRoleCatalog(), state.getCurrentRole(), true));
+    }
+
+    private RowSource startRows(Plan plan, List<Literal> parameters, SnapshotOptions options) {
+        try {
+            return openRows(submitQuery(plan, parameters, options, false), scansHiddenRows(plan));
+        } catch (LivemirrorException exception) {
+            String problem = exception.getSqlState() == SqlState.SNAPSHOT_TOO_OLD ? findLateSourceProblem(plan) : null;
+            throw problem == null
+                    ? exception
+                    : new LivemirrorException(
+                            SqlState.SNAPSHOT_TOO_OLD,
+                            exception.getMessage() + "; max_late_sources does not apply, because " + problem,
+                            exception);
+        }
     }
 
     private SnapshotOptions createSnapshotOptions(List<String> stalenessHints) {
