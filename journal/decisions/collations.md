@@ -55,12 +55,44 @@ The columns ran in this order, so ICU's includes the JIT's warm-up. Differences 
 | Full sort | 2,038 | 275 | 2,909 |
 | `ORDER BY ... LIMIT 10` | 1,226 | 49 | 1,188 |
 
-The top-N computed each row's key. It now compares a row with its last candidate first, which has not been timed.
+The top-N computed each row's key. It now compares a row with its last candidate first.
 
 Four differential test classes also passed once with a collation of the C library on every text column. A cluster of 0.6.0 kept its column's order after the upgrade, and a new column and table got the shard's.
 
+## CPU time
+
+The same million rows, with `city` of 500 values, on three nodes and four shared cores. Each figure is the nodes' CPU milliseconds per query, the best of three interleaved rounds.
+Noise is about a factor of 1.5, and the second run followed a restart, so compare within a run.
+
+| Query | Code point | ICU `en-US` | `de_DE.UTF-8` | After the change: code point, ICU, C library |
+| --- | --- | --- | --- | --- |
+| Equality | 89 | 73 | 65 | |
+| Equality that prunes | 6 | 1 | 4 | |
+| `count(DISTINCT)` | 370 | 243 | 238 | 320, 262, 318 |
+| `GROUP BY name` | 194 | 190 | 204 | |
+| Self-join | 1,620 | 1,620 | 1,540 | |
+| `GROUP BY name ORDER BY count(*) DESC, name LIMIT 10` | 263 | 2,090 | 2,170 | 400, 665, 790 |
+| `ORDER BY city, id LIMIT 10` | 53 | 218 | 407 | 97, 92, 152 |
+| `max(city)` | 32 | 198 | 353 | 52, 81, 131 |
+| `ORDER BY name LIMIT 10` | 95 | 268 | 350 | 100, 307, 493 |
+| `min(name)` | 53 | 220 | 313 | 84, 323, 467 |
+| `name < '8'` | 68 | 245 | 343 | 124, 340, 413 |
+
+So the gap in `count(DISTINCT)` was noise. `ValueBound` now compares all of a top-N's keys by value, not only the first, and it and `min` and `max` compare each dictionary entry once.
+The last three rows pay one call of the collator per row, of 200 to 400 ns.
+
+## A second comparison with PostgreSQL 18
+
+156 further queries ran under each provider, on 20,000 rows.
+
+- **ICU4J 77's `compare` contradicts its own sort keys**, and ICU4C: it puts `äß` before `aß`, in 14 of 500,000 random pairs of such letters. `<`, `min` and a top-N disagreed with `ORDER BY`. Now it decides only the primary level, and keys break ties.
+- **`details ->> 'city'`, `status::text` and the labels of a `CASE` sorted by code point.** `DerivedText` gives them the default of the tables that the statement or view has read.
+  One default for the whole catalog was rejected, because adding a PostgreSQL source would reorder MySQL's text. Constants get none, because it would override the code point order of a column that they are compared with.
+- Nothing was found in pruning, indexes, cached aggregates under updates and deletes, windows, set operations, domains or arrays.
+
 ## What remains
 
-- A range on a collated column skips no blocks, and `min` and `max` call the collator for each row.
+- A range on a collated column skips no blocks.
+- Constants alone, whole `jsonb` values, and a table that was defined before its first, staged source keep code point order.
 - Nothing compares the shard's glibc or ICU version with the node's.
 - Letter case and character classes under the C library follow Unicode, with the Turkish `i`, not that library's tables.

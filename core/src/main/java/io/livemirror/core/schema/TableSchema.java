@@ -3,8 +3,10 @@ package io.livemirror.core.schema;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.ValueOrder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a mirrored table's definition.
@@ -92,5 +94,15 @@ public record TableSchema(
     /** Returns the name as users write it: qualified unless the table is in the default schema. */
     public String formatName() {
         return schemaName.equals(DEFAULT_SCHEMA_NAME) ? name : schemaName + "." + name;
+    }
+
+    /** Returns the default collation of the sources' databases, or null if no column has it or it sorts by code point. */
+    public @Nullable Collation findSourceDefault() {
+        for (ColumnSchema column : columns) {
+            if (column.type().details() instanceof Collation collation && collation.isSourceDefault()) {
+                return collation;
+            }
+        }
+        return null;
     }
 }

@@ -2,11 +2,13 @@ package io.livemirror.definition.relation;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.TableDefinition;
+import io.livemirror.catalog.TableOrigin;
 import io.livemirror.catalog.ViewDefinition;
 import io.livemirror.catalog.WritableTable;
 import io.livemirror.core.error.LivemirrorException;
 import io.livemirror.core.error.SqlState;
 import io.livemirror.core.schema.ViewBinding;
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.EnumType;
 import io.livemirror.sql.ast.QualifiedName;
@@ -21,11 +23,13 @@ import io.livemirror.sql.relation.Relation;
 import io.livemirror.sql.relation.Relation.Column;
 import io.livemirror.sql.relation.RelationLookup;
 import io.livemirror.sql.relation.RelationStatistics;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -219,6 +223,24 @@ public final class CatalogLookup implements RelationLookup {
             requireKnownEnum(enumType);
         }
         return type;
+    }
+
+    @Override
+    public @Nullable Collation findSourceDefault(int tableId) {
+        List<TableOrigin.Group> groups = catalog.bindings().getOrigin(tableId).groups();
+        if (groups.isEmpty()) {
+            return null;
+        }
+        Set<Integer> sourceIds = groups.getFirst().sourceIds();
+        for (TableDefinition table : catalog.tables().values()) {
+            Collation collation = table.schema().findSourceDefault();
+            if (collation != null
+                    && catalog.bindings().getOrigin(table.schema().id()).groups().stream()
+                            .anyMatch(group -> !Collections.disjoint(group.sourceIds(), sourceIds))) {
+                return collation;
+            }
+        }
+        return null;
     }
 
     @Override

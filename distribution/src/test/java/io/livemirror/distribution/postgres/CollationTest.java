@@ -34,6 +34,7 @@ class CollationTest extends MirrorTestBase {
             SELECT count(*) FROM customer WHERE name < 'M' AND id < 4
             SELECT id FROM customer ORDER BY name, id
             SELECT id FROM customer ORDER BY city DESC, id LIMIT 20
+            SELECT id FROM customer ORDER BY id % 2, nullif(city, 'a') NULLS FIRST, name DESC, id LIMIT 70
             SELECT id FROM customer ORDER BY grade, id
             SELECT id FROM customer ORDER BY email, id
             SELECT id FROM customer ORDER BY tags, id
@@ -87,6 +88,26 @@ class CollationTest extends MirrorTestBase {
         assertSameRows(source, EQUALITY_QUERIES);
         assertThat(queryMirror(source, "SELECT 'a' < 'B' COLLATE \"de_DE.utf8\", 'a' < 'B'"))
                 .containsExactly("t|f");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ICU, LIBC})
+    void derivedTextHasTheCollationOfItsDatabase(String localeOptions) throws Exception {
+        Shard source = mirrorDatabase(localeOptions, CUSTOMERS + """
+                ; CREATE TYPE size AS ENUM ('small', 'Medium', 'large');
+                CREATE TABLE event AS SELECT id, jsonb_build_object('name', name) AS details, name::name COLLATE "C" AS label, (enum_range(NULL::size))[1 + id % 3] AS size FROM customer;
+                ALTER TABLE event ADD PRIMARY KEY (id)""");
+        waitUntilEqual(source, "SELECT count(*) FROM event");
+        assertSameRows(source, """
+                SELECT id FROM event ORDER BY details ->> 'name', id
+                SELECT min(size::text), max(details ->> 'name'), count(*) FILTER (WHERE details ->> 'name' < 'M') FROM event
+                SELECT size::text, count(*) FROM event GROUP BY size::text HAVING size::text <> 'large' ORDER BY 1
+                SELECT CASE WHEN id < 9 THEN 'low' ELSE 'Other' END, count(*) FROM customer GROUP BY 1 ORDER BY 1
+                SELECT name FROM event, jsonb_to_record(details) AS r (name text) ORDER BY 1
+                SELECT id FROM event ORDER BY label::text, id
+                SELECT value FROM event, jsonb_each_text(details) ORDER BY 1
+                WITH e AS MATERIALIZED (TABLE event) SELECT id FROM e ORDER BY upper(details ->> 'name') DESC, id LIMIT 30
+                SELECT count(*) FROM event JOIN customer USING (id) WHERE details ->> 'name' < code OR code COLLATE "default" < 'M'""");
     }
 
     @Test

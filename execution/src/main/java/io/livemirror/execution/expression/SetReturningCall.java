@@ -47,11 +47,12 @@ public final class SetReturningCall {
         Signature signature = CallResolver.findDefinition(call).signature();
         DataType elementType = CallResolver.resolveElementType(
                 signature.expandParameters(call.arguments().size()), call.arguments());
+        Locales locales = Locales.fromOperands(
+                call.type().findCollation() != null ? List.of(call.type()) : CallResolver.getTypes(call.arguments()));
         return IntStream.range(0, signature.results().size())
                 .mapToObj(index -> new Column(
                         signature.resultNames().get(index),
-                        Locales.fromOperands(CallResolver.getTypes(call.arguments()))
-                                .applyToType(signature.results().get(index).resolveType(elementType))))
+                        locales.applyToType(signature.results().get(index).resolveType(elementType))))
                 .toList();
     }
 

@@ -64,6 +64,11 @@ final class BindingContext {
         return current;
     }
 
+    /** Returns the reads so far of the innermost view being expanded, or else of the statement. */
+    List<RelationRead> listEarlierReads() {
+        return List.copyOf(reads.subList(openViews.isEmpty() ? 0 : openViews.getLast().firstReadIndex, reads.size()));
+    }
+
     /** Returns the modifiable list of the initial queries of the statement's outermost level. */
     List<InitialQuery> getOutermostQueries() {
         return initialQueryLevels.getFirst();

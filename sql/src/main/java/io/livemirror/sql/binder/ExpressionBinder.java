@@ -56,12 +56,20 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
 
     Expression bindExpression(ExpressionNode node) {
         try {
-            Expression expression = bindNode(node);
+            Expression expression = applyDefaultCollation(bindNode(node));
             context.expressionSizes.checkSize(expression);
             return expression;
         } catch (LivemirrorException exception) {
             throw BindingErrors.addPosition(exception, node.position());
         }
+    }
+
+    Expression applyDefaultCollation(Expression expression) {
+        return DerivedText.applyDefault(expression, this::findDefaultCollation);
+    }
+
+    private @Nullable Collation findDefaultCollation() {
+        return DerivedText.findDefault(scope.reads(), context.getLookup());
     }
 
     List<Expression> bindExpressions(List<ExpressionNode> nodes) {
@@ -307,6 +315,10 @@ record ExpressionBinder(BindingContext context, Scope scope, Clause clause) {
         }
         Collation collation = ConstantBinder.applyCollation(operand.type(), collate.collation())
                 .findCollation();
+        if (collate.collation().equals(Collation.DEFAULT_NAME)) {
+            Collation sourceDefault = findDefaultCollation();
+            collation = sourceDefault != null ? sourceDefault : collation;
+        }
         return Locales.applyCollation(
                 operand instanceof Literal || Coercions.findUntypedParameter(operand) != null
                         ? operand

@@ -65,7 +65,7 @@ final class FromBinder {
         }
         BoundFrom left = bindItem(items.getFirst(), outerScope, outerScope);
         for (FromItem item : items.subList(1, items.size())) {
-            BoundFrom right = bindItem(item, outerScope, outerScope.createChild(left.ranges, left.columns));
+            BoundFrom right = bindItem(item, outerScope, outerScope.createChild(left.ranges, left.columns, context));
             LogicalNode plan = LogicalNode.of(new Join(JoinType.INNER, List.of()), left.plan, right.plan);
             left = new BoundFrom(plan, mergeRanges(left, right), concatenateLists(left.columns, right.columns));
         }
@@ -89,8 +89,8 @@ final class FromBinder {
                 new TableFunctionBinder(context, lateralScope).bindFunctions(functions);
             case FromItem.Join join -> {
                 BoundFrom left = bindItem(join.left(), outerScope, lateralScope);
-                BoundFrom right =
-                        bindItem(join.right(), outerScope, lateralScope.createChild(left.ranges, left.columns));
+                BoundFrom right = bindItem(
+                        join.right(), outerScope, lateralScope.createChild(left.ranges, left.columns, context));
                 BoundFrom result =
                         BindingErrors.runAtPosition(join.position(), () -> bindJoin(join, left, right, outerScope));
                 yield join.alias() == null
@@ -117,7 +117,8 @@ final class FromBinder {
         }
         List<NamedColumn> columns = concatenateLists(left.columns, right.columns);
         return new BoundFrom(
-                bindCondition(type, left, right, join.condition(), outerScope.createChild(ranges, columns), false),
+                bindCondition(
+                        type, left, right, join.condition(), outerScope.createChild(ranges, columns, context), false),
                 ranges,
                 columns);
     }
@@ -133,7 +134,7 @@ final class FromBinder {
                         left,
                         right,
                         condition,
-                        outerScope.createChild(ranges, columns),
+                        outerScope.createChild(ranges, columns, context),
                         true),
                 ranges,
                 columns);

@@ -100,7 +100,7 @@ final class FunctionBinder {
     }
 
     Expression.Call bindSetCall(FunctionCall call) {
-        return (Expression.Call) bindOrdinaryCall(call);
+        return (Expression.Call) binder.applyDefaultCollation(bindOrdinaryCall(call));
     }
 
     NamedColumn bindSetColumn(FunctionCall call) {

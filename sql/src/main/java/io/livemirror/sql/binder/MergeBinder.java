@@ -44,7 +44,7 @@ record MergeBinder(BindingContext context, Scope outerScope) {
                 case NOT_MATCHED -> source;
                 case NOT_MATCHED_BY_SOURCE -> target;
             };
-            return outerScope.createChild(visible.ranges(), visible.columns());
+            return outerScope.createChild(visible.ranges(), visible.columns(), context);
         };
 
         Join join = findJoinWithoutPairs(merge, pairs.plan());

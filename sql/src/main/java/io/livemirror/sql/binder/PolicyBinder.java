@@ -87,7 +87,9 @@ record PolicyBinder(BindingContext context) {
                 name.name(),
                 null);
         Expression predicate = new ExpressionBinder(
-                        context, Scope.EMPTY.createChild(from.ranges(), from.columns()), Clause.ofScalar("WHERE"))
+                        context,
+                        Scope.EMPTY.createChild(from.ranges(), from.columns(), context),
+                        Clause.ofScalar("WHERE"))
                 .bindFilter(Objects.requireNonNull(select.where()), "WHERE");
         return new Condition(
                 expansion.restorePlan(

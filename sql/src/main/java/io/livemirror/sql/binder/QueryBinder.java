@@ -200,7 +200,7 @@ final class QueryBinder {
             return input;
         }
         ExpressionBinder binder = new ExpressionBinder(
-                context, scope.createChild(List.of(), input.columns()), Clause.ofScalar("ORDER BY"));
+                context, scope.createChild(List.of(), input.columns(), context), Clause.ofScalar("ORDER BY"));
         List<OrderKey> keys = new OutputReferences(input.columns(), List.of(), binder).bindSortItems(query.orderBy());
         List<Expression> values = OrderKey.getValues(keys);
         if (query.body() instanceof Query.SetOperation

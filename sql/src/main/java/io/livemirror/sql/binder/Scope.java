@@ -5,6 +5,7 @@ import io.livemirror.core.error.SqlState;
 import io.livemirror.execution.expression.Expression;
 import io.livemirror.execution.expression.Literal;
 import io.livemirror.sql.logical.OrderKey;
+import io.livemirror.sql.relation.RelationRead;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -15,10 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ranges the FROM items that can qualify a column name
  * @param columns the columns of unqualified names, in the order of {@code *}
+ * @param reads the relations that give {@link DerivedText} its collation. They are fixed, so that equal expressions stay equal.
  */
 record Scope(
-        @Nullable Scope parent, List<Range> ranges, List<NamedColumn> columns, Map<String, CommonTable> commonTables) {
-    static final Scope EMPTY = new Scope(null, List.of(), List.of(), Map.of());
+        @Nullable Scope parent,
+        List<Range> ranges,
+        List<NamedColumn> columns,
+        Map<String, CommonTable> commonTables,
+        List<RelationRead> reads) {
+    static final Scope EMPTY = new Scope(null, List.of(), List.of(), Map.of(), List.of());
 
     private static final CommonTable LATER_TABLE = new CommonTable(-1, List.of(), List.of(), List.of(), false);
 
@@ -52,12 +58,12 @@ record Scope(
             List<OrderKey> ordering,
             boolean hasSideEffect) {}
 
-    Scope createChild(List<Range> childRanges, List<NamedColumn> childColumns) {
-        return new Scope(this, childRanges, childColumns, Map.of());
+    Scope createChild(List<Range> childRanges, List<NamedColumn> childColumns, BindingContext context) {
+        return new Scope(this, childRanges, childColumns, Map.of(), context.listEarlierReads());
     }
 
     Scope addCommonTable(String name, CommonTable table) {
-        return new Scope(this, List.of(), List.of(), Map.of(name, table));
+        return new Scope(this, List.of(), List.of(), Map.of(name, table), reads);
     }
 
     /** In WITH RECURSIVE, the names of later queries already hide the tables that have them. */
@@ -66,7 +72,8 @@ record Scope(
                 this,
                 List.of(),
                 List.of(),
-                names.stream().distinct().collect(Collectors.toMap(name -> name, _ -> LATER_TABLE)));
+                names.stream().distinct().collect(Collectors.toMap(name -> name, _ -> LATER_TABLE)),
+                reads);
     }
 
     @Nullable

@@ -46,7 +46,7 @@ final class SelectBinder {
         this.context = context;
         this.select = select;
         FromBinder.BoundFrom from = new FromBinder(context).bindItems(select.from(), outerScope);
-        this.scope = outerScope.createChild(from.ranges(), from.columns());
+        this.scope = outerScope.createChild(from.ranges(), from.columns(), context);
         this.plan = from.plan();
     }
 

@@ -82,8 +82,8 @@ final class TableFunctionBinder {
         for (int index = 0; index < alias.columnNames().size(); index++) {
             DataType type =
                     ConstantBinder.resolveType(alias.columnTypes().get(index), context.getLookup()::findSourceType);
-            fields.add(context.allocator.createAssignment(JsonRecords.resolveField(
-                    objects.columns().getFirst().value(), alias.columnNames().get(index), type)));
+            fields.add(context.allocator.createAssignment(binder.applyDefaultCollation(JsonRecords.resolveField(
+                    objects.columns().getFirst().value(), alias.columnNames().get(index), type))));
         }
         return BoundFrom.of(
                 new BoundQuery(

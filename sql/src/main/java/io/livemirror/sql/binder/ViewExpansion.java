@@ -48,6 +48,9 @@ public final class ViewExpansion {
     private static final Set<String> BIT_FUNCTION_NAMES = Set.of("to_hex", "to_oct", "to_bin", "<<", ">>");
 
     final CurrentNames currentNames = new CurrentNames();
+    /** The index in {@link BindingContext#reads} of the first relation that the view's text names. */
+    final int firstReadIndex;
+
     private final BindingContext context;
     private final Relation.View view;
 
@@ -71,6 +74,7 @@ public final class ViewExpansion {
     ViewExpansion(BindingContext context, Relation.View view) {
         this.context = context;
         this.view = view;
+        firstReadIndex = context.reads.size();
     }
 
     public static LivemirrorException createOutdatedError(String problem) {

@@ -1,6 +1,7 @@
 package io.livemirror.sql.planner;
 
 import io.livemirror.core.schema.TableSchema;
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.EnumType;
 import io.livemirror.sql.relation.Relation;
@@ -39,6 +40,7 @@ final class PlanDependencies {
     private final Map<Request, @Nullable Relation> relations = new LinkedHashMap<>();
 
     private final Map<Request, @Nullable DataType> sourceTypes = new HashMap<>();
+    private final Map<Integer, @Nullable Collation> sourceDefaults = new HashMap<>();
     private final Set<EnumCheck> enumChecks = new HashSet<>();
     private final Map<Integer, Long> rowCounts = new HashMap<>();
     private final Map<TableSchema, Boolean> samplePermissions = new HashMap<>();
@@ -65,6 +67,13 @@ final class PlanDependencies {
                 DataType type = lookup.findSourceType(schemaName, name);
                 sourceTypes.put(new Request(views, schemaName, name), type);
                 return type;
+            }
+
+            @Override
+            public @Nullable Collation findSourceDefault(int tableId) {
+                Collation collation = lookup.findSourceDefault(tableId);
+                sourceDefaults.put(tableId, collation);
+                return collation;
             }
 
             @Override
@@ -141,6 +150,11 @@ final class PlanDependencies {
                     findLookup(lookup, entry.getKey().views)
                             .findSourceType(entry.getKey().schemaName, entry.getKey().name),
                     entry.getValue())) {
+                return false;
+            }
+        }
+        for (Map.Entry<Integer, @Nullable Collation> entry : sourceDefaults.entrySet()) {
+            if (!Objects.equals(lookup.findSourceDefault(entry.getKey()), entry.getValue())) {
                 return false;
             }
         }

@@ -1,5 +1,6 @@
 package io.livemirror.sql.relation;
 
+import io.livemirror.core.type.Collation;
 import io.livemirror.core.type.DataType;
 import io.livemirror.core.type.EnumType;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,11 @@ public interface RelationLookup {
      * the format of the tables' columns.
      */
     default @Nullable DataType findSourceType(@Nullable String schemaName, String name) {
+        return null;
+    }
+
+    /** Returns the default collation that a column of any table from the sources of {@code tableId} has, or null. */
+    default @Nullable Collation findSourceDefault(int tableId) {
         return null;
     }
 
