@@ -98,7 +98,7 @@ class LateSourceTest {
         cluster.execute("""
                 CREATE ROLE analyst; CREATE VIEW masked AS SELECT id FROM ledger a WHERE NOT EXISTS (SELECT FROM ledger b WHERE b.version > a.version);
                 CREATE TABLE account (id bigint PRIMARY KEY); ALTER TABLE account ENABLE ROW LEVEL SECURITY;
-                CREATE POLICY unlisted ON account USING (id NOT IN (SELECT id FROM ledger));
+                CREATE POLICY unlisted ON account USING (id NOT IN (SELECT id FROM masked));
                 GRANT SELECT ON masked, account TO analyst""");
         try (Connection connection = cluster.connect(1)) {
             Sql.execute(connection, "SET max_staleness = '3s'; SET max_late_sources = 1");
@@ -111,8 +111,7 @@ class LateSourceTest {
                             "masked", "allow_partial_sources", "account", "a policy reads")
                     .entrySet()) {
                 assertThatThrownBy(() -> Sql.queryRows(connection, query.formatted(entry.getKey())))
-                        .hasFieldOrPropertyWithValue("SQLState", "72000")
-                        .hasMessageContainingAll("max_late_sources does not apply", entry.getValue());
+                        .hasMessageContainingAll("\"silent\"", "max_late_sources does not apply", entry.getValue());
             }
             cluster.execute("ALTER VIEW masked SET (allow_partial_sources = true)");
             waitUntil(() -> assertThat(Sql.queryRows(connection, query.formatted("masked")))

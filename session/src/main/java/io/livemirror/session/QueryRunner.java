@@ -652,11 +652,16 @@ final class QueryRunner {
         try {
             return openRows(submitQuery(plan, parameters, options, false), scansHiddenRows(plan));
         } catch (LivemirrorException exception) {
-            String problem = exception.getSqlState() == SqlState.SNAPSHOT_TOO_OLD ? findLateSourceProblem(plan) : null;
+            // A late source fails with 55000 if the connection has read a newer snapshot.
+            SqlState sqlState = exception.getSqlState();
+            String problem =
+                    sqlState == SqlState.SNAPSHOT_TOO_OLD || sqlState == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+                            ? findLateSourceProblem(plan)
+                            : null;
             throw problem == null
                     ? exception
                     : new LivemirrorException(
-                            SqlState.SNAPSHOT_TOO_OLD,
+                            sqlState,
                             exception.getMessage() + "; max_late_sources does not apply, because " + problem,
                             exception);
         }
