@@ -57,6 +57,7 @@ A role whose queries cost as much as the joins gets one turn in 500, so the ordi
 `tools/repro/sql/scan_fault_history.py` kills, pauses and slows real nodes, most often the coordinator, and compares each answer with a model. Its clients run scans, joins, exchanges, windows and cursors, with row policies, late sources and concurrent changes.
 With two sources, all 497 answers were right, with moved stripes and at least 31 suspended queries. No query timed out, none waited on the idle cluster afterwards, and a role saw only its own `system.query_tasks`.
 
+- With a scan worker too, all 410 answers were right, and one exchange join timed out at 60 s. It was suspended for 25 s, and nodes were killed or paused six times meanwhile, which can each restart its stage. The cause is not proven.
 - The first runs tested no stripes: `GROUP BY _source`, and any aggregate of a single small source, keeps a source on one node. They found no wrong answer either.
 - Those with one source, one scan worker and 30 clients had timeouts at 60 s. The machine had a load of 150, and the worker's tasks got 14 s of CPU time for 128 s in their slots. A fragment that cannot be striped stays on its worker while the replicas are idle.
 - Reading the code found that a repeated plan had no memory grant. It now has that of its shape.
