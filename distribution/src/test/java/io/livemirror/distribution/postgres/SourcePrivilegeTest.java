@@ -89,6 +89,12 @@ class SourcePrivilegeTest extends MirrorTestBase {
             shard.execute(migration);
             String name = migration.endsWith("renamed") ? "renamed" : "item";
             waitUntilEqual(shard, "TABLE " + name);
+            if (migration.startsWith("CREATE TABLE")) {
+                // Only its name relates the new table to the policy.
+                assertThatThrownBy(() -> queryAsClerk("SELECT id FROM item"), "%s", migration)
+                        .hasMessageContainingAll("permission denied", "CONFIRM TABLE item");
+                cluster.execute("ALTER SOURCE %s CONFIRM TABLE item".formatted(shard.name()));
+            }
             assertThat(queryAsClerk("SELECT id FROM " + name)).as(migration).containsExactly("0");
         }
         assertThat(queryAsClerk("SELECT id FROM renamed")).containsExactly("0");

@@ -28,7 +28,8 @@ class NodeConfigTest {
 
     @Test
     void logBudgetHasADefaultAndAMinimum() throws IOException {
-        assertThat(read(MINIMAL).logBudgetBytes()).isEqualTo(8L << 30);
+        long diskBytes = Files.getFileStore(directory).getTotalSpace();
+        assertThat(read(MINIMAL).logBudgetBytes()).isEqualTo(Math.clamp(diskBytes / 10, 512L << 20, 256L << 30));
         assertThat(read(MINIMAL + "log_budget = '20g'").logBudgetBytes()).isEqualTo(20L << 30);
         assertThatThrownBy(() -> read(MINIMAL + "log_budget = '100m'"))
                 .hasMessageContaining("log_budget: \"100m\" is below the minimum of 512m");
