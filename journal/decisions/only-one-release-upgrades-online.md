@@ -23,3 +23,13 @@ It now continues from the newest checkpoint that has all its objects.
 
 `LogRetentionTest` had asserted that the leader's log stops at its budget. A log is full only once a majority of its members is, and the third member reached 1.67 times its budget.
 The test now asserts the median. Whether that member should stop as well is open.
+
+## A check of the changed tests
+
+| Test | Finding |
+| --- | --- |
+| `LogRetentionTest` | A member exceeds its budget until a majority is full. Release 0.6.0 does so too at level 4: up to 1.52 times in eight seeds. The test now also bounds that member, and requires that no log grows. |
+| `PinnedBufferTest` | The pin retains 12,836 bytes at each level. Packed files are smaller, so the bound fell from 15,969 to 13,770 bytes. |
+| `GarbageCollectionTest` | A paged run without entries has 116 bytes. |
+| Batches and data files of version 2, index runs of version 3 | Their readers had lost their unit tests with the writers. They now read files that 0.6.0 wrote, and those of `LegacyRunWriter`. |
+| `RequiredFeaturesTest` | The gates of level 5 had no test, and a view with `late_sources()` had no gate. |

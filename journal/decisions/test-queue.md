@@ -23,6 +23,18 @@ A job's average hides the start of its cluster, so the queue also starts nothing
 The first records come from a machine with a load of 200 to 400, so their seconds are too high. 113 end-to-end classes took 10,500 s and 12,600 CPU seconds,
 with 1.9 GB each on average. That is at least 6.6 minutes of 32 cores, before the modules' classes and the scripts.
 
+The first whole run shared its 32 cores with a load of 110 to 300, so the queue ran about eight jobs at a time: 502 jobs took 1,808 s and 24,700 CPU seconds.
+That is at least 12.9 minutes of 32 idle cores, and no job is longer than 300 s, so only less CPU shortens the suite. A run on an idle machine is not measured.
+The queue's list of classes equals that of JUnit's own scan of the class paths (469).
+
+## What the load showed
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `WorkloadCommandsTest` | It expected an answer within a freshness limit of 50 ms, and all were refused. | Each added template also runs once without a limit, for the oracle. |
+| `MysqlServerTest` | It killed the newest connection, which need not be the load's, during a load of 4 s. The cause of its one failure is inferred. | It kills the connection with the snapshot, and repeats a load that it has missed. |
+| `QuerySuiteTest` | A lookup client's login counted against its window of 1 s. This is inferred too. | The window starts after the login. |
+
 ## Deleting scripts
 
 A script may go once a JUnit class fails without its bug's fix. Of 653 files, 245 belong to one bug whose entry names a module's class. Only 21 of their fixes
