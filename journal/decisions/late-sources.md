@@ -37,7 +37,24 @@ The node's own directory still grew by 80 MB a minute. The silent source's last 
 They are now truncated once the others have filled one segment. In a second run with 10 minutes of silence, that directory had 129 MB after 2 minutes and 132 MB at the end.
 None of its 5,900 queries was refused. The p99 lag was 140 ms in the first 30 s of the silence, when the source was not yet late, and 8 to 16 ms in each later 30 s.
 
+## Refusals while sources catch up
+
+On 24 machines, six sources were silent at once. For 10 s of their recovery, queries without any limit failed with `55000`, which 0.6.0 had answered at the old snapshot.
+The simulator showed four ways to lose the kept snapshot. The run's logs fit the first. Each has a case in `SilentSourceTest` that failed before its fix.
+
+| Cause | Fix |
+| --- | --- |
+| A query took the newest kept snapshot that its sources had reached. That could be another source's, which was released when that source caught up. The older one was then below the gateway's floor. | It takes the oldest snapshot of its own sources. |
+| The ninth silent source was listed without a snapshot, and had none once the others had caught up. | It is not listed. Sharing an older snapshot would let a query that does not read the first eight go back. |
+| A source resumed within the horizon's grace period after it was listed. Queries followed it, and then the horizon jumped to a value computed without it. | Such values are discarded. A node without a report of the source no longer assumes that it is still silent. |
+| A node that lacked memory or disk revoked the oldest snapshot, which is always the kept one, for the rest of the silence. | It closes the pins and keeps the lease, so a query reopens the checkpoint. |
+
+`LateSourceQueryTest` found nothing on real processes: 20 forms of query (`OR`, views, outer and lateral joins, subqueries, recursion, cached aggregates) during a silence and
+its backlog, and DDL, a new source and a full restart beside the kept snapshot.
+
 ## What remains
 
+- Until the report of a resumed source has reached every node, one can still move the horizon past a watermark that a gateway has just read. Queries of that source with others then wait, and fail after 3 s, until it has reached the horizon. In the simulator the gap was 22 ms; it is the whole silence if the source resumes within that delay of the horizon's first jump.
+- After `WHERE _source = 'a'`, a query of all sources without a limit reads `a` at the older, common snapshot. Refusing it would stop every pooled connection during an outage.
 - The horizon stops while a silent source catches up, so history grows for that time. Letting it advance would freeze the snapshot for good if the source keeps a constant lag.
 - A `REPEATABLE READ` transaction waits for all sources, because its later statements are unknown.

@@ -167,10 +167,12 @@ class LateSourceTest {
     private static void assertNoticeNamesLateSources(Connection connection) throws SQLException {
         String json = Sql.queryRows(connection, "SELECT late_sources()").getFirst();
         assertThat(json).matches("\\{\"silent\": \"[-0-9]{10}T[:.0-9]+\\+00:00\"}");
-        try (Statement statement = connection.createStatement()) {
-            statement.execute("SELECT count(*) FROM ledger");
-            SQLWarning timestampNotice = statement.getWarnings();
-            assertThat(timestampNotice.getNextWarning().getMessage()).isEqualTo("late_sources=" + json);
+        for (String prefix : List.of("", "EXPLAIN ANALYZE ")) {
+            try (Statement statement = connection.createStatement()) {
+                statement.execute(prefix + "SELECT count(*) FROM ledger");
+                SQLWarning timestampNotice = statement.getWarnings();
+                assertThat(timestampNotice.getNextWarning().getMessage()).isEqualTo("late_sources=" + json);
+            }
         }
     }
 

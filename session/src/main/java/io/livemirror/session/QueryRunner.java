@@ -258,6 +258,7 @@ final class QueryRunner {
                         ? plan.query.estimates()
                         : _ -> Map.of();
         OptionalLong snapshotMicros = OptionalLong.empty();
+        ResultSnapshot snapshot = null;
         if (analyze) {
             QueryResult result = submitQuery(plan, parameters, createSnapshotOptions(statement, plan), true);
             try (RowSource rows = openRows(result, scansHiddenRows)) {
@@ -270,13 +271,16 @@ final class QueryRunner {
                         ? node -> node.equals(plan.query.plan()) ? resultCounters : Map.of()
                         : statistics.appendCounters(Objects.requireNonNull(result.getStatistics()));
                 snapshotMicros = rows.getSnapshotMicros();
+                snapshot = rows.findSnapshot();
             }
         }
         List<String> lines = new ArrayList<>(PlanFormatter.formatPlan(plan.query.plan(), statistics));
         if (analyze) {
             lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", state.activity.getRunningNanos() / 1e6));
         }
-        return RowSource.ofText(lines.stream().map(List::of).toList(), 1, snapshotMicros);
+        RowSource text = RowSource.ofText(lines.stream().map(List::of).toList(), 1, snapshotMicros);
+        text.setSnapshot(snapshot);
+        return text;
     }
 
     private Plan planAndAuthorize(

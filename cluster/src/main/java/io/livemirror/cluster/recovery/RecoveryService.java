@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryService implements RecoveryMembers {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryService.class);
     private static final Duration ELECTION_WAIT = Duration.ofSeconds(2);
+    private static final Duration FENCE_SAVE_TIMEOUT = PeerCalls.TIMEOUT.dividedBy(2);
+    private static final Duration FENCE_POLL_INTERVAL = Duration.ofMillis(5);
     /** A restored cluster places its sources once no further node has joined for this long. */
     private static final Duration JOIN_WAIT = Duration.ofSeconds(3);
 
@@ -47,10 +49,7 @@ public final class RecoveryService implements RecoveryMembers {
         nodeId = calls.getLocalNodeId();
         memberQueries = calls.addEndpoint(
                 MemberQuery.class, LogReports.class, _ -> new LogReports(host.callNode(SourceNode::describeLogs)));
-        fences = calls.addEndpoint(
-                FenceRequest.class,
-                LogReports.class,
-                request -> new LogReports(host.callNode(node -> node.fenceMembers(request.termsBySourceId()))));
+        fences = calls.addEndpoint(FenceRequest.class, LogReports.class, request -> fenceLocalMembers(host, request));
         Function<FencedOrder, Boolean> orderHandler = fenced -> {
             catalogs.refresh();
             return host.callNode(node -> node.applyRecoveryOrder(fenced.order(), fenced.fenceTerm()));
@@ -78,6 +77,18 @@ public final class RecoveryService implements RecoveryMembers {
     public Map<Integer, List<MemberReport>> fenceMembers(Set<Integer> nodeIds, Map<Integer, Long> termsBySourceId)
             throws IOException {
         return unwrapReports(fences.callNodes(nodeIds, new FenceRequest(termsBySourceId)));
+    }
+
+    /** Omits the members whose fences are not saved within {@link #FENCE_SAVE_TIMEOUT}. */
+    private static LogReports fenceLocalMembers(SourceHost host, FenceRequest request) {
+        long startNanos = System.nanoTime();
+        Function<SourceNode, List<MemberReport>> fencing = node -> node.fenceMembers(request.termsBySourceId());
+        host.callNode(fencing);
+        while (host.callNode(SourceNode::hasUnsavedFence)
+                && System.nanoTime() - startNanos < FENCE_SAVE_TIMEOUT.toNanos()) {
+            LockSupport.parkNanos(FENCE_POLL_INTERVAL.toNanos());
+        }
+        return new LogReports(host.callNode(fencing));
     }
 
     private static Map<Integer, List<MemberReport>> unwrapReports(Map<Integer, LogReports> responses) {

@@ -7,6 +7,7 @@ import io.livemirror.cluster.source.SourceStatus;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
 import io.livemirror.cluster.source.watermark.WatermarkTable;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /**
  * Decides which sources the catalog lists as {@linkplain SilentSource silent}, so that the others can discard their history. The balancer calls it
@@ -29,7 +31,7 @@ public final class SilentSourceMonitor {
     /** Without a source that follows the clock, the timestamps may be those of an old log, which the others need never reach. */
     private static final long MAX_LIVE_LAG_MICROS = TimeUnit.SECONDS.toMicros(5);
 
-    /** Each snapshot can retain a checkpoint of every source. */
+    /** Each snapshot can retain a checkpoint of every source. A source that needs a further one is not listed, and stops the horizon. */
     private static final int MAX_SNAPSHOT_COUNT = 8;
 
     private final WatermarkTable watermarks;
@@ -73,20 +75,25 @@ public final class SilentSourceMonitor {
             } else if (hasLiveSource
                     && isRetainingHistory(status.sourceId())
                     && catalog.features().hasLevel5()) {
-                long snapshotCount = silentSources.values().stream()
-                        .map(SilentSource::snapshotMicros)
-                        .distinct()
-                        .count();
-                long snapshotMicros = watermarkMicros >= view.getHorizonMicros() && snapshotCount < MAX_SNAPSHOT_COUNT
-                        ? watermarkMicros
-                        : SilentSource.NO_SNAPSHOT;
-                silentSources.put(
-                        status.sourceId(),
-                        new SilentSource(
-                                watermarkMicros, previous == null ? snapshotMicros : previous.snapshotMicros()));
+                long snapshotMicros = previous != null
+                        ? previous.snapshotMicros()
+                        : watermarkMicros >= view.getHorizonMicros() ? watermarkMicros : SilentSource.NO_SNAPSHOT;
+                if (canHoldSnapshot(silentSources.values(), snapshotMicros)) {
+                    silentSources.put(status.sourceId(), new SilentSource(watermarkMicros, snapshotMicros));
+                }
             }
         }
         return silentSources;
+    }
+
+    private static boolean canHoldSnapshot(Collection<SilentSource> silentSources, long snapshotMicros) {
+        return LongStream.concat(
+                                silentSources.stream().mapToLong(SilentSource::snapshotMicros),
+                                LongStream.of(snapshotMicros))
+                        .filter(micros -> micros != SilentSource.NO_SNAPSHOT)
+                        .distinct()
+                        .count()
+                <= MAX_SNAPSHOT_COUNT;
     }
 
     private static boolean isActive(Catalog catalog, int sourceId) {

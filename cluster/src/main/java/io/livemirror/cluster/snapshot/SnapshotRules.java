@@ -2,6 +2,7 @@ package io.livemirror.cluster.snapshot;
 
 import io.livemirror.catalog.Catalog;
 import io.livemirror.catalog.NamedSnapshot;
+import io.livemirror.catalog.SilentSource;
 import io.livemirror.catalog.SourceDefinition;
 import io.livemirror.cluster.source.SourceWatermark;
 import io.livemirror.cluster.source.WatermarkView;
@@ -245,7 +246,10 @@ public final class SnapshotRules {
         return alignedMicros;
     }
 
-    /** Below the horizon, the sources that are ahead of {@code appliedMicros} have only the snapshots that the catalog holds for silent sources. */
+    /**
+     * Below the horizon, the sources that are ahead of {@code appliedMicros} have only the snapshots that the catalog holds for silent sources. This
+     * returns the oldest one of {@code sources}, because a later one can be released while that source is still behind.
+     */
     private static OptionalLong findHeldSnapshot(
             Catalog catalog,
             List<SourceDefinition> sources,
@@ -257,9 +261,14 @@ public final class SnapshotRules {
                                 && appliedMicros >= view.getHorizonMicros())
                         || sources.stream().allMatch(source -> getWatermark(source, view) <= appliedMicros)
                 ? OptionalLong.empty()
-                : catalog.streamHeldSnapshots()
-                        .filter(micros -> micros >= requiredMicros && micros <= appliedMicros)
-                        .max();
+                : sources.stream()
+                        .flatMap(source ->
+                                Stream.ofNullable(catalog.silentSources().get(source.id())))
+                        .mapToLong(SilentSource::snapshotMicros)
+                        .filter(micros -> micros != SilentSource.NO_SNAPSHOT
+                                && micros >= requiredMicros
+                                && micros <= appliedMicros)
+                        .min();
     }
 
     /** Later snapshots are never older, so this node's clock may lead the cluster's only by {@link #MAX_CLOCK_LEAD_MICROS}. */

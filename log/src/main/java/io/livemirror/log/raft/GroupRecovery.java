@@ -12,11 +12,13 @@ public final class GroupRecovery {
     private final RaftGroup group;
     private final Elections elections;
     private final List<Integer> voterIds;
+    private final boolean diskNeverRollsBack;
 
-    GroupRecovery(RaftGroup group, Elections elections, int nodeId) {
+    GroupRecovery(RaftGroup group, Elections elections, ReplicatedLog node) {
         this.group = group;
         this.elections = elections;
-        voterIds = List.of(nodeId);
+        voterIds = List.of(node.getNodeId());
+        diskNeverRollsBack = node.getOptions().diskNeverRollsBack();
     }
 
     /** Returns the first term of the epoch of {@code term}. */
@@ -54,6 +56,11 @@ public final class GroupRecovery {
         group.enterTerm(term, false);
         group.revokeConfirmation();
         elections.onLeaderContact();
+    }
+
+    /** Returns whether a restart would end the fence, because the log would be {@linkplain GroupLog#isIntact intact} again. */
+    public boolean hasUnsavedFence() {
+        return diskNeverRollsBack && !group.getLog().arePromisesDurable();
     }
 
     /** Leads {@code epoch}, which no member may have used, with this log. Entries that only others hold are lost. */

@@ -434,7 +434,7 @@ public final class RaftGroup {
     }
 
     public GroupRecovery getRecovery() {
-        return new GroupRecovery(this, elections, node.getNodeId());
+        return new GroupRecovery(this, elections, node);
     }
 
     @Override

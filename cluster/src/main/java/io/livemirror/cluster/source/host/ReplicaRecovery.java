@@ -89,8 +89,8 @@ final class ReplicaRecovery {
     }
 
     /**
-     * Fences this member in {@code term}, and returns its report from just before. Returns null if an election has reached
-     * that term since the members were compared. A member of an earlier epoch stays in that, and keeps its log.
+     * Fences this member in {@code term}, and returns its report from just before. Returns null while the fence is unsaved, or if
+     * an election has reached that term since the members were compared. A member of an earlier epoch stays in that, and keeps its log.
      */
     @Nullable
     MemberReport fenceMember(long term, boolean isServing) {
@@ -100,7 +100,13 @@ final class ReplicaRecovery {
                     .fenceMember(GroupRecovery.computeEpoch(term) == report.epoch() ? term : group.getTerm() + 1);
             fence = new Fence(term, group.getTerm(), report);
         }
-        return isFenced(term) ? Objects.requireNonNull(fence).report() : null;
+        return isFenced(term) && !hasUnsavedFence()
+                ? Objects.requireNonNull(fence).report()
+                : null;
+    }
+
+    boolean hasUnsavedFence() {
+        return fence != null && !group.isConfirmed() && group.getRecovery().hasUnsavedFence();
     }
 
     private boolean isFenced(long requestedTerm) {

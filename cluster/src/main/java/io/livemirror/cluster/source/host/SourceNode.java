@@ -378,6 +378,12 @@ public final class SourceNode implements IngestService, ServingStores {
                 .toList();
     }
 
+    /** Returns whether {@link #fenceMembers} has omitted a member whose fence is still being saved. */
+    public boolean hasUnsavedFence() {
+        return replicas.values().stream()
+                .anyMatch(replica -> replica.getRecovery().hasUnsavedFence());
+    }
+
     /** Returns false if this node has no member of the source's group, or one that has left a {@code fenceTerm} above 0. */
     public boolean applyRecoveryOrder(RecoveryOrder order, long fenceTerm) {
         SourceReplica replica = replicas.get(order.sourceId());

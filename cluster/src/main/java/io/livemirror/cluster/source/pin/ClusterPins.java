@@ -255,15 +255,24 @@ public final class ClusterPins implements MessageReceiver {
         return storage.hasExcessPinnedMemory();
     }
 
-    /** Gives up the leases for silent peers and the oldest snapshot that this node has held for {@code minAge}, and returns its timestamp. */
+    /**
+     * Gives up the leases for silent peers and the oldest snapshot that this node has held for {@code minAge}, and returns its timestamp. The
+     * snapshots for silent sources lose only their pins, because no query of all sources has another to read.
+     */
     public synchronized OptionalLong revokeOldestPin(Duration minAge) {
+        Set<Long> heldIds = heldLeases.stream().map(SnapshotLease::id).collect(Collectors.toSet());
+        for (SnapshotLease lease : heldLeases) {
+            replicas.values()
+                    .forEach(replica -> replica.evictRestorablePin(lease.timestampMicros(), clock.getMicros()));
+        }
         OptionalLong oldest = listPins().stream()
+                .filter(pin -> !heldIds.contains(pin.snapshotId()))
                 .filter(pin -> pin.ageMicros() >= TimeUnit.MICROSECONDS.convert(minAge))
                 .mapToLong(PinStatus::timestampMicros)
                 .min();
         if (oldest.isPresent()) {
-            leasesByTimestamp
-                    .getOrDefault(oldest.getAsLong(), List.of())
+            leasesByTimestamp.getOrDefault(oldest.getAsLong(), List.of()).stream()
+                    .filter(lease -> !heldIds.contains(lease.id()))
                     .forEach(lease -> revokedTimestamps.put(lease.id(), lease.timestampMicros()));
             replicas.forEach((sourceId, replica) -> applyLeases(sourceId, replica, List.of(oldest.getAsLong())));
         }

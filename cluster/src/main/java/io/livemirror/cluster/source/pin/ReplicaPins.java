@@ -185,6 +185,16 @@ final class ReplicaPins {
                 .forEach(this::releasePin);
     }
 
+    /** Frees the pin at {@code timestampMicros}, which has a durable lease, if a checkpoint can restore it and has not just done so. */
+    void evictRestorablePin(long timestampMicros, long nowMicros) {
+        Hold hold = holds.get(timestampMicros);
+        if (hold != null
+                && timestampMicros < store.getHorizon()
+                && (hold.checkpoint == null || nowMicros - hold.checkpoint.readMicros >= MIN_IDLE_MICROS)) {
+            releasePin(hold);
+        }
+    }
+
     private static void attachPin(Hold hold, SnapshotPin pin, RestoredCheckpoint checkpoint) {
         hold.pin = new SharedPin(pin);
         hold.refusal = null;

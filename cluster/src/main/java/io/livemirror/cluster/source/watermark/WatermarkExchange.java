@@ -258,7 +258,12 @@ public final class WatermarkExchange {
         advanceHorizon(peerHorizonMicros);
         updateNeighbors(nowMicros);
         if (pins.findDurableTimestamps() != null) {
-            observations.add(new Observation(nowMicros, table.computeClusterWatermark(catalog)));
+            long clusterWatermarkMicros = table.computeClusterWatermark(catalog);
+            // The higher ones have omitted a silent source that has resumed since, and that queries may read again.
+            if (clusterWatermarkMicros != ControlMessage.NONE) {
+                observations.removeIf(observation -> observation.clusterWatermarkMicros() > clusterWatermarkMicros);
+            }
+            observations.add(new Observation(nowMicros, clusterWatermarkMicros));
             while (!observations.isEmpty()
                     && nowMicros - observations.getFirst().steadyMicros() >= horizonGraceMicros) {
                 advanceHorizon(observations.removeFirst().clusterWatermarkMicros());

@@ -355,12 +355,11 @@ public final class WatermarkTable implements ClusterWatermarks {
                 ControlMessage.NONE);
     }
 
-    /** A source that has resumed stops the horizon again. The first horizon omits it, because restored replicas can be that far ahead. */
+    /** A source that has resumed, or has no report to rule that out, stops the horizon again. The first horizon omits it, because restored replicas can be that far ahead. */
     private boolean isSilent(@Nullable SilentSource silent, @Nullable ReplicaReport report) {
         return silent != null
-                && (report == null
-                        || horizonMicros == ControlMessage.NONE
-                        || report.getPinnableMicros() == silent.watermarkMicros());
+                && (horizonMicros == ControlMessage.NONE
+                        || (report != null && report.getPinnableMicros() == silent.watermarkMicros()));
     }
 
     private void putReport(int nodeId, ReplicaReport report) {

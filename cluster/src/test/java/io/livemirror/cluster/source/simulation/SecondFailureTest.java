@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.livemirror.log.wal.IncompleteLogMarker;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,27 @@ class SecondFailureTest {
             cluster.getNode(3).cutPower();
             restartNodes(cluster, 1, 2);
             assertSaves(cluster);
+        }
+    }
+
+    @Test
+    void intactMemberKeepsItsReportedFenceAfterAPowerLoss() {
+        try (SimulatedCluster cluster = startCluster(3, 3)) {
+            int sourceId = cluster.senders.getFirst().sourceId;
+            cluster.nodes.forEach(node -> node.diskNeverRollsBack = true);
+            cluster.nodes.forEach(SimulatedNode::cutPower);
+            restartNodes(cluster, 2);
+            cluster.scheduler.runFor(Scheduler.SECOND);
+            long fenceTerm = cluster.getNode(2).findGroup(sourceId).getTerm() + 1;
+
+            assertThat(new SimulatedOperator(cluster)
+                            .fenceMembers(Set.of(2), Map.of(sourceId, fenceTerm))
+                            .get(2))
+                    .hasSize(1);
+            restartNodes(cluster, 2, 3);
+            assertWaits(cluster);
+            cluster.getNode(1).start();
+            cluster.checkConvergence();
         }
     }
 

@@ -6,6 +6,7 @@ import io.livemirror.cluster.recovery.SourceRecovery;
 import io.livemirror.cluster.recovery.StoredSnapshots;
 import io.livemirror.cluster.source.RecoveryOrder;
 import io.livemirror.cluster.source.host.MemberReport;
+import io.livemirror.cluster.source.host.SourceNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
@@ -76,7 +77,12 @@ final class SimulatedOperator implements RecoveryMembers {
         for (int nodeId : nodeIds) {
             beforeFence.run();
             if (listResponsiveNodes().contains(cluster.getNode(nodeId))) {
-                reports.put(nodeId, cluster.getNode(nodeId).process.sourceNode.fenceMembers(termsBySourceId));
+                SourceNode node = cluster.getNode(nodeId).process.sourceNode;
+                node.fenceMembers(termsBySourceId);
+                if (node.hasUnsavedFence()) {
+                    cluster.scheduler.runUntil(() -> !node.hasUnsavedFence(), Scheduler.SECOND);
+                }
+                reports.put(nodeId, node.fenceMembers(termsBySourceId));
             }
         }
         return reports;
