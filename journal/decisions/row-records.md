@@ -73,7 +73,24 @@ A backfill was no faster, because each random key still needs its page of the in
 - 0.35 pages per change looked reachable. But 15% of the changes are cold, and each needs a page of the index and one of records, which is 0.32 with the spanning rows. That leaves
   nothing for the hot rows whose index entries and blocks do not fit beside the filters. A source's before-images would remove the second page.
 - Row copies seemed not to need pages in the pool, nor dictionary codes for short strings. On 24 machines, a node's direct reads then rose from 3,400 to 17,000 a second, and dashboards never caught up.
-  The planner also counted only an eighth of a small table as recent, and so copied files that were about to be rewritten. All three are as in 0.6.0 again.
+  The planner also counted only an eighth of a small table as recent, and so copied files that were about to be rewritten. All three are as in 0.6.0 again, which has not closed the gap below.
+
+## Narrow rows against 0.6.0
+
+`bench --nodes 1 --sources 12 --rows 45000000 --rate 200000 --memory 1280m --analyst-rate 0.1 --warm-up 60s --duration 60s`, once each on 4 cores that another cluster shared. Both fail.
+
+| Build | CPU s per million | Dashboard p50 | Pool loads (bytes per change) | Spills (bytes per change) |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | 9.4 | 29 ms | 350 | 8 |
+| With records and pooled pages of copies | 9.8 | 6 to 15 s, and most failed | 846 | 57 |
+
+Both nodes were short of cores, so the CPU times say little. The second was still writing its copies in the measured minute. Whether they start later, are larger or are written more slowly is not known.
+
+## Attempts to get a wrong answer
+
+A script compared every value of a table of 23 columns, and cached aggregates and a join with their scans, after partial updates, key changes, nulls and values of up to 1.5 MB. None differed after
+added, dropped and widened columns, kills, restarts, or a backup's restore, on one node, on three, and on S3. Beside a node of 0.6.0, no file got records. `VACUUM FULL` left no deleted value in records.
+Damaged pages failed the queries, and the table was exact once they were restored. No run of the script led to a row copy.
 
 ## Room for later work
 
