@@ -22,7 +22,7 @@ A shard key counts as a declaration, because it states that a row's values deter
 | --- | --- | --- |
 | With a composite key, each comparison scanned the whole table, and tested each row against up to 384 keys. The primary index serves no list of rows. | `EXPLAIN ANALYZE` of that condition with three keys: 2,000,000 rows scanned, against 6 | One list of values per column, or one lookup per key if they have too many combinations (`CopyDetectorTest`) |
 | The query that found the result outdated waited for the next one, also a dashboard. | Read | A query with `max_staleness`, a subscription and a join with a large table start it in the background. Only a gateway's first join waits, and a dashboard on a small table after an idle minute. |
-| A comparison of a half-loaded copy admitted joins after the load. One of a late source was never outdated by that source's older commits. | Read; `UnpublishedTableTest.comparisonBeforeTheLoadOfACopyAdmitsNoDashboard` | The result has a timestamp per source, and is void before the end of the table's load there. |
+| A comparison of a half-loaded copy admitted joins after the load. One of a late source was never outdated by that source's older commits. | A copy of 1.5 million rows that a second shard published gave a count of 4 instead of a refusal, for 7.5 s. The late source was only read. `UnpublishedTableTest.comparisonBeforeTheLoadOfACopyAdmitsNoDashboard` | The result has a timestamp per source, and is void before the end of the table's load there. |
 | A view with an unused `_source` column turned the check off. | A count of 2 instead of a refusal | The plan's scans decide, instead of the query's text. |
 
 Without a find: keys of `NaN`, `infinity`, dates before Christ, enums, `inet` and inheritance children; columns without an equality; views, cursors, prepared statements, materialized views, `IN`, `NOT IN`, `EXISTS` and scalar subqueries;
