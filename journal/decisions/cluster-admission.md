@@ -28,7 +28,7 @@ Starting unknown queries in the cheapest class collapsed too.
 
 A suspended query keeps its memory, so under memory pressure it starts again as before, or continues if it has used a second.
 
-The scans that build a new dashboard's cache had eight times an analyst's weight for their first second on each node, on both replicas. They now count as ordinary scans from 200 ms on, and six run at a time in the cluster.
+The scans that build a new dashboard's cache had eight times an analyst's weight for their first second on each node, on both replicas. Counting them as ordinary scans from 200 ms on, with six at a time in the cluster, [stopped all dashboards at full size](full-size-0.7.0.md), so both were undone.
 
 ## Short queries behind joins
 

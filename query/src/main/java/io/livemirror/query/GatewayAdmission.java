@@ -67,10 +67,19 @@ final class GatewayAdmission {
     }
 
     CostPermit.Issuer chooseIssuer(CostPermit permit) {
-        long minCostNanos = permit.lane == CostPermit.Lane.DEFAULT
-                ? AdmissionQueue.MAX_CHEAP_COST_NANOS
-                : MIN_FRESH_CLUSTER_COST_NANOS;
-        return permit.costNanos >= minCostNanos && isClusterWide() ? cluster : localQueue;
+        return needsCoordinator(permit) && isClusterWide() ? cluster : localQueue;
+    }
+
+    /**
+     * A cached dashboard never does. It becomes cheap only by running, and a few permits for all dashboards would leave their caches behind for good
+     * (journal/decisions/full-size-0.7.0.md).
+     */
+    static boolean needsCoordinator(CostPermit permit) {
+        return switch (permit.lane) {
+            case DEFAULT -> permit.costNanos >= AdmissionQueue.MAX_CHEAP_COST_NANOS;
+            case FRESH -> permit.costNanos >= MIN_FRESH_CLUSTER_COST_NANOS;
+            case CACHED -> false;
+        };
     }
 
     private boolean isClusterWide() {

@@ -29,7 +29,6 @@ final class TaskPriority {
 
     private final boolean hasFreshnessLimit;
     private final ResourceShare share;
-    private final boolean hasNoRole;
     private final long startMicros;
     private final LongSupplier cpuNanos;
 
@@ -42,7 +41,6 @@ final class TaskPriority {
     TaskPriority(boolean hasFreshnessLimit, QueryOwner owner, LongSupplier cpuNanos) {
         this.hasFreshnessLimit = hasFreshnessLimit;
         share = owner.share();
-        hasNoRole = share.equals(ResourceShare.SYSTEM);
         startMicros = owner.startMicros() != 0 ? owner.startMicros() : Clock.SYSTEM.getWallMicros();
         this.cpuNanos = cpuNanos;
     }
@@ -57,10 +55,9 @@ final class TaskPriority {
         return getCostNanos() < (hasFreshnessLimit ? MAX_FRESH_FOREGROUND_NANOS : defaultNanos);
     }
 
-    /** The scans that build a new dashboard's cache, on either replica, count as ordinary ones. */
+    /** A cache's refresh has a dashboard's weight too, because it costs more for each row the further it falls behind. */
     ResourceShare getCpuShare() {
-        boolean buildsCache = (hasNoRole ? getCostNanos() : expectedCostNanos) >= MAX_FRESH_FOREGROUND_NANOS;
-        return hasFreshnessLimit && !buildsCache && getCostNanos() < MAX_DASHBOARD_NANOS
+        return hasFreshnessLimit && getCostNanos() < MAX_DASHBOARD_NANOS
                 ? share.withClassWeight(DASHBOARD_WEIGHT)
                 : share;
     }
