@@ -163,8 +163,14 @@ class StripedScanTest extends QueryTestBase {
         try (QueryResult result = startStripedQuery(plan, SnapshotOptions.DEFAULT)) {
             assertIdRange(result, ROW_COUNT);
         }
+        // A poll that crosses the result of an earlier query's fragment is answered with a failure too.
+        List<Long> fragmentIds = cluster.network.sentMessages.stream()
+                .filter(message -> message.receiverId() == 4
+                        && (message.type() == MessageType.START || message.type() == MessageType.START_CACHED))
+                .map(TestNetwork.Message::id)
+                .toList();
         assertThat(cluster.network.sentMessages.stream()
-                        .filter(message -> message.involvesNode(4))
+                        .filter(message -> message.involvesNode(4) && fragmentIds.contains(message.id()))
                         .map(TestNetwork.Message::type)
                         .filter(type -> type == MessageType.CANCEL || type == MessageType.FAILURE)
                         .findFirst())

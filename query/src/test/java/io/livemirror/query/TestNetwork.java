@@ -22,8 +22,8 @@ final class TestNetwork implements AutoCloseable {
     private volatile Predicate<Message> dropRule = _ -> false;
     final Queue<Message> sentMessages = new ConcurrentLinkedQueue<>();
 
-    /** The type is null for a message about a lease. */
-    record Message(int senderId, int receiverId, MessageType type, int length) {
+    /** The type is null for a message about a lease. {@code id} is that of the fragment or the request. */
+    record Message(int senderId, int receiverId, MessageType type, long id, int length) {
         boolean involvesNode(int nodeId) {
             return senderId == nodeId || receiverId == nodeId;
         }
@@ -52,11 +52,10 @@ final class TestNetwork implements AutoCloseable {
                         Arrays.stream(parts).mapToInt(ByteBuffer::remaining).sum());
                 Arrays.stream(parts).forEach(part -> content.put(part.duplicate()));
                 content.flip();
-                Message message = new Message(
-                        localNodeId,
-                        nodeId,
-                        channel == Channel.PIN ? null : MessageType.readFrom(content.duplicate()),
-                        content.limit());
+                ByteBuffer header = content.duplicate();
+                MessageType type = channel == Channel.PIN ? null : MessageType.readFrom(header);
+                Message message =
+                        new Message(localNodeId, nodeId, type, type == null ? 0 : header.getLong(), content.limit());
                 sentMessages.add(message);
                 synchronized (deliveryThread) {
                     if (!deliveryThread.isShutdown() && !dropRule.test(message)) {
