@@ -24,5 +24,8 @@ These are the [leads](leads-after-0.5.0.md) and [suspicions](suspected-in-0.5.0.
 | Put-backs that deviate from the procedure | [Not reproduced](leads-of-queries.md). | `operator/put_back_survives_deviations.py` |
 | A disk is restored under a fast clock, and its files get a `chown` after the clock's correction | True, and not fixed: if the id file also keeps its inode, the node does not recognize the disk as old. The files have the times of a write and a rename after a clock has stepped back, which must not count as a restore. No loss was derived from it. | Read: the last case of `FileTimesTest` |
 
-**Open: a stall in `KafkaProofTest`.** In two runs on a busy machine, a MySQL source found no snapshot within a minute after a restart with `snapshot.mode=always`, and kept reporting the gap. Three runs passed that step, one of them without a stored offset.
+**A stall in `KafkaProofTest`.** In two runs on a busy machine, a MySQL source found no snapshot within a minute after a restart with `snapshot.mode=always`, and kept reporting the gap. Three runs passed that step, one of them without a stored offset.
 Debezium alone also took its snapshot after six kills, and from the offset of an unfinished snapshot. The failed runs kept no log of the worker, so `TestKafka` now prints its errors and progress.
+A loop over that step then reproduced it: the stored offset was `{}`, and Debezium's task failed with `Source offset 'file' parameter is missing`. A run without an offset sends its `STARTED` notification with an empty one.
+The worker stores offsets every 2 s. It had stored that one during the `no_data` snapshot, and the test killed it before the next. The source was right to keep its error, because no snapshot followed.
+The test now waits for a stored position before the kill, as does `KafkaRestartTest`, which also kills the worker soon after a first snapshot. The manual has the remedy.

@@ -244,6 +244,7 @@ class KafkaProofTest extends KafkaTestBase {
             waitUntil(() -> kafka.sendRequest("DELETE", shard.name() + "/offsets"));
             restartWorker(shard, settings + "snapshot.mode=no_data");
             waitUntil(() -> assertThat(queryStatus(shard, "error")).contains("does not continue"));
+            kafka.waitForStoredOffset(shard.name());
             shard.execute("SET GLOBAL binlog_row_image = NOBLOB");
             restartWorker(shard, settings + "snapshot.mode=always");
             assertEqualAfterLoad(shard, "SELECT id FROM item");

@@ -38,6 +38,7 @@ class KafkaRestartTest extends KafkaTestBase {
             }
             waitUntil(() -> assertEqualRows(shards));
 
+            shards.forEach(shard -> kafka.waitForStoredOffset(shard.name()));
             kafka.killWorker();
             intactShards.get(0).execute(THIRD_ROW_LARGE);
             // With an older slot, Debezium repeats the concurrent transaction, and numbers the remaining changes from
