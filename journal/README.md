@@ -3,6 +3,33 @@
 Each entry has a problem, the options that were tried with their numbers, and the failures. [bugs/](bugs) has one for each bug, named by its id in
 [scripts.tsv](../tools/repro/scripts.tsv). These are the decisions and measurements:
 
+- [The cost of the fixes after 0.5.0](cost-of-fixes-after-0.5.0.md)
+- [A common period for batches while cores are busy](decisions/batch-period.md)
+- [Cached joins](decisions/cached-joins.md)
+- [Admission for the whole cluster](decisions/cluster-admission.md)
+- [Collations of mirrored text](decisions/collations.md)
+- [Reports in one hop](decisions/direct-reports.md)
+- [The main job with three billion rows, after 0.6.0](decisions/full-size-0.7.0.md)
+- [Idle cores beside waiting scans](decisions/idle-cores.md)
+- [A Kafka source answers only for what it can prove](decisions/kafka-proofs.md)
+- [Late and silent sources](decisions/late-sources.md)
+- [Many sources on one node](decisions/many-sources.md)
+- [The cost of a new text, and slow functions](decisions/new-texts.md)
+- [No timer on the path of a change](decisions/no-timers.md)
+- [Only 0.6.0 upgrades node by node](decisions/only-one-release-upgrades-online.md)
+- [Leaving out a source below a view](decisions/partial-sources.md)
+- [Rights follow only a proven identity](decisions/proven-identity.md)
+- [Nodes pull a scan's stripes](decisions/pulled-stripes.md)
+- [Reserved pages: dashboards cannot slow replay through the pool](decisions/reserved-pages.md)
+- [Records: a cold row in one read](decisions/row-records.md)
+- [Two unavailable members, and nodes that cannot save](decisions/second-failure.md)
+- [Starting a node during an outage of S3](decisions/start-without-the-store.md)
+- [One queue for all tests](decisions/test-queue.md)
+- [A join with undeclared copies fails](decisions/undeclared-copies.md)
+- [The main job with three billion rows, at e24fd8cb](full-size-0.6.0.md)
+- [Leads from the independent tests of the fixes after 0.5.0](leads-after-0.5.0.md)
+- [Wrong answers and leaks in queries, after 0.6.0](leads-of-queries.md)
+- [Verdicts on the leads about sources, connectors and recovery](source-leads-after-0.6.0.md)
 - [The failures that were suspected in 0.5.0](suspected-in-0.5.0.md)
 - [Runs of the scripts and seeded histories after 0.5.0](seeded-runs-after-0.5.0.md)
 - [The scripts, seeds and archive of release 0.5.0](decisions/release-checks-0.5.0.md)
