@@ -68,11 +68,12 @@ class KafkaServers:
         self.write_properties("worker", worker_settings)
         for source in options.kafka_source_names:
             server = database_servers[source]
-            server.source_clause = f"FROM KAFKA 'kafka://{address}/{source}?connect.url={self.connect_url}' WITH (accept_lossy_records = true)"
+            source_options = "accept_lossy_records = true"
             if "mysql" in source:
                 with server.open_connection() as connection:
                     connection.fetch_rows(HEARTBEAT_TABLE_SQL)
-                server.source_clause += " WITH (excluded_tables = 'heartbeat')"
+                source_options += ", excluded_tables = 'heartbeat'"
+            server.source_clause = f"FROM KAFKA 'kafka://{address}/{source}?connect.url={self.connect_url}' WITH ({source_options})"
             server.debezium_settings |= read_manual_settings("MySQL" if "mysql" in source else "PostgreSQL", source)
             names = {"name": source, "topic.prefix": source}
             names |= {"database.hostname": self.host, "database.port": server.port}
