@@ -327,6 +327,10 @@ class MysqlServerTest extends SourceTestBase {
                                         "AbEz".charAt(random.nextInt(4)),
                                         random.nextInt(200000),
                                         random.nextInt(200000)));
+                // These rows leave the loaded keys and return to them, within one chunk.
+                Sql.execute(writer, """
+                        UPDATE item SET region = '%1$s' WHERE id >= %2$d ORDER BY id LIMIT 40;
+                        UPDATE item SET region = elt(id %% 4 + 1, 'a', 'B', 'é', 'Z') WHERE id >= %2$d ORDER BY id LIMIT 40""".formatted("AbEz".charAt(random.nextInt(4)), random.nextInt(200000)));
             }
         }
         queryAfterLoad("SELECT count(*) FROM item");
