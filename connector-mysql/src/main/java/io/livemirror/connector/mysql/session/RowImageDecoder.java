@@ -93,7 +93,10 @@ final class RowImageDecoder implements ChangeDecoder {
             batch.delete(key);
         } else if (followed.isLoading()) {
             // The copied rows can be newer than this change, so it must not depend on which keys exist.
-            batch.delete(key);
+            // An update that became an insert has its old key outside the chunk, where a later row can have it again.
+            if (resultType == 'U') {
+                batch.delete(key);
+            }
             batch.delete(row);
             batch.insert(row);
         } else if (resultType == 'U') {
