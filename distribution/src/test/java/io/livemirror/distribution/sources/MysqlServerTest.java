@@ -309,6 +309,7 @@ class MysqlServerTest extends SourceTestBase {
     private static boolean loadBesideWrites(MysqlShard shard, Random random, boolean isInterrupted) throws Exception {
         cluster.execute(shard.formatCreateSource() + " WITH (load_rows_per_second = 50000)");
         boolean hasChunks = false;
+        int returnCount = 0;
         try (Connection writer = shard.connect()) {
             for (String status = "";
                     !status.startsWith("active");
@@ -327,15 +328,21 @@ class MysqlServerTest extends SourceTestBase {
                                         "AbEz".charAt(random.nextInt(4)),
                                         random.nextInt(200000),
                                         random.nextInt(200000)));
-                // These rows leave the loaded keys and return to them, within one chunk.
-                Sql.execute(writer, """
-                        UPDATE item SET region = '%1$s' WHERE id >= %2$d ORDER BY id LIMIT 40;
-                        UPDATE item SET region = elt(id %% 4 + 1, 'a', 'B', 'é', 'Z') WHERE id >= %2$d ORDER BY id LIMIT 40""".formatted("AbEz".charAt(random.nextInt(4)), random.nextInt(200000)));
+                // From 50,000 rows on, the first region is loaded. More rounds would outrun the stream.
+                if (status.matches(".*, ([5-9]\\d{4}|\\d{6}) rows in this attempt.*") && returnCount++ < 40) {
+                    moveRowsAndBack(writer, random);
+                }
             }
         }
         queryAfterLoad("SELECT count(*) FROM item");
         assertThat(compareSource(shard).requireSuccess()).contains("equal");
         return hasChunks;
+    }
+
+    /** Some of these rows leave the loaded keys for the current chunk, and return before it is applied. */
+    private static void moveRowsAndBack(Connection writer, Random random) throws SQLException {
+        String update = "UPDATE item SET region = %s WHERE id >= " + random.nextInt(200000) + " ORDER BY id LIMIT 40;";
+        Sql.execute(writer, update.formatted("'b'") + update.formatted("elt(mod(id, 4) + 1, 'a', 'B', 'é', 'Z')"));
     }
 
     /** Kills the mirror's oldest connection with an open transaction, which has the load's snapshot. */
