@@ -19,7 +19,7 @@ only figures per 10 s, and unchecked answers. No run is valid as a test of lag: 
 | 3 | 0.6.0 | 34 to 39; 69 to 81, in the last 50 s | Converged after 100 s, to 0.07 to 0.1 s | Most timed out | The control. It is far worse than [its earlier run](../full-size-0.6.0.md). |
 | 4 | Pooled row copies again; pulled stripes, extra slots and the lower weight of cache builds switched off | 26 to 33; 64 to 90, in the last 80 s | Never converged | Almost all timed out | Dashboards queued for 6 to 8 of their 10 s. |
 | 5 | bd984170: dashboards admitted by their gateways | 33 to 45; 67 to 354, in the last 40 s | Not converged 80 s after the stall | Almost all timed out | The preload ended late, and five sources stalled for up to two minutes. One member's log had 2.8 of its 3 GB afterwards. |
-| 6 | 75ae00b0 | 1,275; 5,077 | 11,724 of 12,000 refused | 60 of 600 answered | 15.7 CPU µs per change. The probe's median was 25 ms. |
+| 6 | 75ae00b0 | 1,275; 5,077 | 11,724 of 12,000 refused | 60 of 600 answered | 15.7 CPU µs per change. The probe's median was 25 ms. 0 of 75,436 answers were wrong. |
 
 The uncached dispatcher's query timed out in most tries of runs 1 and 6. After run 1, a like query took 52 to 166 ms on the idle cluster.
 

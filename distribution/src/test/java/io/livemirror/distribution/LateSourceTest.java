@@ -64,7 +64,8 @@ class LateSourceTest {
             assertThat(reads.values()).extracting(Read::isLate).containsExactly(false, true, false);
             assertThat(reads.get("east").timestampMicros()).isGreaterThan(silentMicros);
             // This query allows its only source to be late, as it can be on a busy machine.
-            assertThat(Sql.queryRows(connection, "SELECT late_sources() - 'west' FROM ledger WHERE _source = 'west' LIMIT 1"))
+            assertThat(Sql.queryRows(
+                            connection, "SELECT late_sources() - 'west' FROM ledger WHERE _source = 'west' LIMIT 1"))
                     .containsExactly("{}");
             waitUntil(() -> assertThat(Sql.queryRows(
                             connection, "SELECT late_sources() FROM ledger WHERE _source = 'west' LIMIT 1"))

@@ -328,7 +328,13 @@ class MysqlServerTest extends SourceTestBase {
                                         "AbEz".charAt(random.nextInt(4)),
                                         random.nextInt(200000),
                                         random.nextInt(200000)));
-                // From 50,000 rows on, the first region is loaded. More rounds would outrun the stream.
+                // Beside chunks, each changed key costs the stream a round trip, so a faster writer would never let the
+                // load end.
+                if (hasChunks) {
+                    waitUntil(() -> assertThat(queryStatus(shard, "coalesce(lag_ms, 0) < 500"))
+                            .startsWith("t"));
+                }
+                // From 50,000 rows on, the first region is loaded.
                 if (status.matches(".*, ([5-9]\\d{4}|\\d{6}) rows in this attempt.*") && returnCount++ < 40) {
                     moveRowsAndBack(writer, random);
                 }
